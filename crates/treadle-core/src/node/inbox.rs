@@ -57,6 +57,8 @@ impl Node {
                 reader.shrink_cache(ctx.now(), TICK);
             }
             Event::DiskMeasured(bytes) => store.on_disk_measured(ctx, bytes),
+            Event::DiskSurveyed(size) => self.room.on_disk_surveyed(ctx, size, store.parts().spilled_bytes()),
+            Event::ScalerSeen => self.room.on_scaler_seen(ctx),
             Event::FilesFailing(files) => store.doubt_files(ctx, &files),
             Event::MemorySampled(sample) => self.on_memory_sampled(&sample),
             Event::KilledForMemory(worker) => executor.on_killed_by_kernel(worker),
@@ -308,6 +310,7 @@ impl Node {
             OwnerToNode::KeepReplicasOn(nodes) => {
                 executor.job_of(owner).into_iter().for_each(|job| replicator.set_node_set(job, nodes.clone()));
             }
+            OwnerToNode::FlushResult(attempt_id) => replicator.flush_result(attempt_id),
             OwnerToNode::PlanStage { pieces, plan } => {
                 replicator.plan_stage(ctx, cluster.peers_mut(), store, (owner, pieces), plan)
             }
@@ -338,6 +341,7 @@ impl Node {
                     ctx.send_to_owner(owner, NodeToOwner::BarrierParticipants { id, endpoints });
                 }
             }
+            OwnerToNode::NeedRoom(need) => self.room.on_need(ctx, cluster.peers(), owner, need.map(|it| *it)),
             OwnerToNode::Demand(demand) => sharing.declare_demand(ctx, cluster, demand),
             OwnerToNode::Echoed(sent_at) => cluster.on_echoed(ctx, owner, sent_at),
             OwnerToNode::RecallMember(member) => cluster.on_member_recalled(ctx, member),
@@ -367,6 +371,9 @@ impl Node {
 
     fn on_node_message(&mut self, node: NodeId, message: NodeToNode) {
         let Self { ctx, cluster, store, reader, replicator, drain, .. } = self;
+        if let NodeToNode::Push { is_amid_batch, .. } = message {
+            replicator.follow_batch(ctx, node, is_amid_batch);
+        }
         match message {
             NodeToNode::Join(state) => cluster.on_join(ctx, state),
             NodeToNode::Welcome(updates) => cluster.on_welcome(ctx, node, updates),

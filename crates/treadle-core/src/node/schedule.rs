@@ -41,7 +41,10 @@ steps! {
         Pipeline,
         FeedActors,
         Backpressure,
+        /// This comes after `GrantSlots`, so that a CPU that is between two tasks does not seem idle.
+        Outboxes,
         NodeSets,
+        Room,
         Gossip,
         Subscriptions,
         /// This comes before `Pulls`, which spends the credit that readers have returned.
@@ -76,6 +79,7 @@ steps! {
         Store,
         Workers,
         Demands,
+        Room,
         Leases,
         Actors,
         /// This comes before `Drain`, which needs a fresh count of the bytes that must still be moved.
@@ -161,6 +165,12 @@ impl Node {
             Work::Pipeline => executor.pipeline_tasks(ctx),
             Work::FeedActors => executor.feed_actors(ctx),
             Work::Backpressure => executor.signal_backpressure(ctx),
+            Work::Room => self.room.review(ctx, cluster),
+            Work::Outboxes if replicator.has_queued_pushes() => {
+                let (is_open, has_tasks) = (!executor.is_busy_making(ctx), |stage| executor.has_tasks_of(stage));
+                replicator.send_batches(ctx, store, is_open, has_tasks)
+            }
+            Work::Outboxes => {}
             Work::NodeSets => sharing.send_node_sets(ctx, cluster.peers()),
             Work::Gossip => {
                 cluster.publish_catching_up(ctx, replicator.is_catching_up());
@@ -196,6 +206,8 @@ impl Node {
             Work::Pipeline => now_if(self.executor.may_have_tasks_to_pipeline()),
             Work::FeedActors => now_if(self.executor.has_actors_to_feed(&self.ctx)),
             Work::Backpressure => self.executor.backpressure_due_at(),
+            Work::Room => self.room.review_due_at(),
+            Work::Outboxes => now_if(self.replicator.has_batches_to_send()),
             Work::NodeSets => self.sharing.node_sets_due_at(),
             Work::Gossip => self.cluster.gossip_due_at(self.ctx.now()),
             Work::Subscriptions => now_if(self.subscriptions.has_unsent()),
@@ -250,6 +262,8 @@ impl Node {
             Periodic::Pushes => {
                 replicator.resume_stalled_commits(ctx, cluster.peers_mut(), store);
                 replicator.review_pushes(ctx, cluster.peers_mut(), store);
+                replicator.tick_outboxes(ctx);
+                executor.review_outboxes(now, replicator.unsent_results(), replicator.are_outboxes_behind());
             }
             Periodic::Pulls => reader.review_pulls(ctx, cluster.peers_mut(), store),
             Periodic::Credit => store.review_credit(ctx, cluster.peers_mut()),
@@ -261,6 +275,7 @@ impl Node {
                     executor.hand_back_tasks_behind_commits(ctx);
                 }
             }
+            Periodic::Room => self.room.tick(ctx),
             Periodic::Demands => sharing.tick(ctx, cluster),
             Periodic::Leases => executor.renew_leases(ctx),
             Periodic::Actors => executor.review_actors(ctx),
@@ -313,6 +328,7 @@ impl Node {
             | Periodic::Routes
             | Periodic::Neighbours
             | Periodic::Runs
+            | Periodic::Room
             | Periodic::Outliers
             | Periodic::Pulls
             | Periodic::Credit

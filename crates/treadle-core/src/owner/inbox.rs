@@ -99,6 +99,7 @@ impl Owner {
         session.on_reattached(ctx, node);
         progress_reporter.on_reattached();
         placement.declare_again(ctx, objects);
+        self.tasks.claim_room_again(ctx);
         reads.on_reattached(ctx, objects);
         objects.on_reattached(ctx);
         // `on_death` had to put this off, and the new node may never have heard of the old one.
@@ -160,6 +161,7 @@ impl Owner {
             }
             WorkerThawed(attempt_id) => tasks.on_worker_thawed(ctx, objects, placement, attempt_id),
             InputsUnread { attempt_id, positions } => tasks.on_inputs_unread(attempt_id, positions),
+            ResultQueued { attempt_id, took } => tasks.on_result_queued(ctx, objects, placement, attempt_id, took),
             ResultStalled(attempt_id) => tasks.on_result_stalled(ctx, objects, placement, attempt_id),
             AttemptRestarted(attempt_id, worker) => tasks.on_attempt_restarted(ctx, attempt_id, worker),
             KilledForMemory { attempt_id, after, reason } => {
@@ -176,10 +178,14 @@ impl Owner {
             Echo(sent_at) => ctx.send_to_node(node, OwnerToNode::Echoed(sent_at)),
             PreferLocalNode => placement.prefer_own_node(),
             // Only the node that a driver is attached to now speaks for the cluster.
-            NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}
+            NodeSet(_) | RoomVerdict(_) | PartitionedNodes(_) if node != ctx.node().id => {}
             NodeSet(set) => placement.on_node_set(ctx, set),
+            RoomVerdict(verdict) => tasks.on_room_verdict(ctx, *verdict),
             Room(bytes) => placement.on_room(node, bytes),
-            StageResult { shape, late } => placement.on_result_shape(ctx, objects, &shape, &late),
+            StageResult { shape, late } => {
+                tasks.on_result_shape(&shape);
+                placement.on_result_shape(ctx, objects, node, &shape, &late);
+            }
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
             Membership(states) => self.on_membership(node, states),
 

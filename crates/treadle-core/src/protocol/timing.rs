@@ -517,6 +517,29 @@ const _: () = assert!(fit_within(&[GIVE_UP_AFTER, HEARTBEAT_INTERVAL, TICK, SILE
 
 // Sharing the cluster between jobs. Nothing but speed depends on these.
 
+/// An actor that has had no call for this long may have its CPUs lent to other users.
+pub const ACTOR_IS_IDLE_AFTER: Duration = Duration::from_millis(500);
+
+/// A node works out which jobs have room at most this often.
+pub const RULE_ON_ROOM_AT_MOST_EVERY: Duration = Duration::from_millis(10);
+/// How often a node asks how much its disks have free, whether it spills or not.
+pub const SURVEY_DISK_EVERY: Duration = Duration::from_secs(15);
+/// For this long after a scaler has looked at a node, the cluster is expected to grow if it must.
+pub const SCALER_COUNTS_FOR: Duration = Duration::from_secs(60);
+/// A job is idle once it has run no task and freed nothing for this long. Other jobs then stop counting on its room.
+pub const JOB_IS_IDLE_AFTER: Duration = Duration::from_secs(15);
+/// So is a job whose tasks are running, if none has ended for this long.
+pub const HUNG_JOB_IS_IDLE_AFTER: Duration = Duration::from_secs(3600);
+/// How long a job waits for room that idle jobs hold, or that only silent or further nodes could give.
+pub const WAIT_FOR_IDLE_JOBS: Duration = Duration::from_secs(180);
+/// How long jobs wait for each other's room before the newest gives way. Any stale claim has been corrected by then.
+pub const WAIT_IN_DEADLOCK: Duration = Duration::from_secs(20);
+/// A job fails once it has been known for this long to be larger than the cluster.
+pub const TOO_LARGE_AFTER: Duration = Duration::from_secs(2);
+/// When the user is first told that a job waits for room, and how often after that.
+pub const MENTION_WAIT_AFTER: Duration = Duration::from_secs(2);
+pub const MENTION_WAIT_EVERY: Duration = Duration::from_secs(60);
+
 /// How often an owner repeats its demand, and how long a demand counts if it is not repeated.
 pub const RENEW_DEMAND_EVERY: Duration = Duration::from_secs(3);
 pub const DEMAND_LASTS: Duration = Duration::from_secs(8);
@@ -529,9 +552,26 @@ pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
 pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);
 /// After a stage's first result, its owner waits this long for a few more before it maps the stage.
 pub const WAIT_FOR_MORE_SHAPES: Duration = Duration::from_millis(100);
+/// A stage's home is taken to be final when no other job has made it move for this long.
+pub const HOME_SETTLES_IN: Duration = Duration::from_secs(1);
+/// A stage that has not grown for this long has all its tasks.
+pub const LONGEST_PAUSE_IN_A_STAGE: Duration = Duration::from_secs(2);
 /// The longest that a node holds a result back for its stage to be mapped.
 pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
 const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));
+/// The longest that a busy node holds a stripe back, for later results to fill its batch.
+pub const HOLD_STRIPES_FOR: Duration = Duration::from_secs(5);
+/// A stage that has had no task on a node for this long is taken to have ended there, although other stages go on.
+pub const STAGE_PAUSES_FOR: Duration = Duration::from_millis(500);
+/// A batch that is answered within this time costs no heartbeat. If none is, they all give up their places in flight.
+pub const BATCH_STALLS_AFTER: Duration = Duration::from_millis(500);
+/// A node waits this long for the answer to a batch before it passes that sink over, or this long if it has nothing else to do.
+pub const BEAR_WITH_SINK_FOR: Duration = Duration::from_secs(6);
+pub const BEAR_WITH_LAST_SINK_FOR: Duration = Duration::from_millis(1500);
+/// A stage's pieces are fetched from their makers if their sink has not sent them in this time.
+pub const ASK_MAKERS_AFTER: Duration = Duration::from_secs(3);
+/// A node whose outboxes have had a result for this long makes few more until it has caught up.
+pub const OUTBOXES_ARE_BEHIND_AFTER: Duration = HOLD_STRIPES_FOR.saturating_mul(2);
 /// A node that takes a stripe within this time of most others is not late.
 pub const STRIPE_IS_LATE_AFTER: Duration = Duration::from_millis(20);
 /// A node that is this late with a stripe holds up the stripe's maker.

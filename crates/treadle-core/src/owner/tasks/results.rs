@@ -61,6 +61,7 @@ impl Tasks {
         let dropped = calls_kept.as_deref().map(|kept| DroppedCalls { after, kept });
         let yielded = self.in_flight.get(attempt_id).map(|attempt| attempt.yielded).unwrap_or_default();
         let has_released_arguments = self.in_flight.get(attempt_id).is_some_and(|it| it.has_released_arguments);
+        objects.report_when_awaited(attempt_id.record, false);
         if self.remove_attempt(ctx, placement, attempt_id, took).is_none() {
             self.unwanted_reruns.remove(attempt_id);
             if let Some((actor, dropped)) = self.calls.take_withdrawn(attempt_id).zip(dropped) {
@@ -160,6 +161,7 @@ impl Tasks {
             (AttemptResult::Failed { failure, .. }, _) if failure.is_lack_of_room() => {
                 self.prefer_other_nodes(ctx, placement, id, node);
                 if !self.may_other_attempt_succeed(ctx, id) {
+                    let failure = if self.table[id].counts_for_room { self.room.explain(failure) } else { failure };
                     self.retry_or_fail(ctx, objects, placement, id, failure, false);
                 }
             }

@@ -75,6 +75,8 @@ pub enum NodeToNode {
         needs_room: bool,
         /// The replica should not be kept by a node that is exposed to work which may bring it down.
         seeks_refuge: bool,
+        /// Further pushes of the same batch follow, and the answers should wait for the last, to share a packet.
+        is_amid_batch: bool,
         body: PushBody,
         origin: PushOrigin,
     },
@@ -345,6 +347,8 @@ pub enum GossipUpdate {
     Node(MemberState),
     Driver(DriverState),
     Demand(super::Demand),
+    Room(Box<crate::protocol::room::RoomClaim>),
+    Disk(crate::protocol::room::DiskNotice),
     /// Some node has stored a replica. From then on, every node that joins catches up before it is called ready.
     ReplicasExist,
     /// One of the node's neighbours suspects it, so whoever relies on it should look. Each new doubt has a higher serial.
@@ -360,6 +364,10 @@ impl GossipUpdate {
             Self::Node(member_state) => Some(member_state),
             _ => None,
         }
+    }
+
+    pub(crate) fn room_claim(&self) -> Option<&crate::protocol::room::RoomClaim> {
+        if let Self::Room(claim) = self { Some(claim) } else { None }
     }
 
     pub(crate) fn demand(&self) -> Option<&super::Demand> {
