@@ -43,15 +43,21 @@ shuffles, of which three whole chains fit. While their first stages run, nothing
 
 ## The figures
 
-Eight jobs of 400 by 400 pieces of 4 KiB ran on ten local nodes that held 3.3 of them, on seven cores of a busy machine. Each figure is one run.
+Eight jobs of 400 by 400 pieces of 4 KiB ran on ten local nodes that held 3.3 of them, on seven cores of a busy machine. Each figure is one run, and all eight
+jobs were right in each. The later runs have [outboxes](outboxes.md) and homes by size too.
 
-| Night | Right | Seconds |
+| Night, in seconds | Before those | With them |
 |---|---|---|
-| With room for all | 8 of 8 | 10.4 |
-| Overfull | 8 of 8 | 7.8 |
-| Overfull, with maps that `put` their pieces | 8 of 8 | 14.8 |
-| Overfull, with chains of three shuffles | 8 of 8 | 14.4 |
-| The same, with one node killed | 8 of 8 | 31.6 |
+| With room for all | 10.4 | 8.0 |
+| Overfull | 7.8 | 10.3 |
+| Overfull, with maps that `put` their pieces | 14.8 | |
+| Overfull, with chains of three shuffles | 14.4 | |
+| The same, with one node killed | 31.6 | 17.4 |
+
+A small job of 0.1 s ran beside each. Its median was 2 to 5 times that beside the overfull nights, and its slowest run 4 to 12 times. With room for all those were
+5 to 8 and 11 to 12 times. It never joins the line, so we take that to be the ten nodes and eight drivers that share the seven cores, but have not traced it.
+
+In the simulator, 261 nights of six to nine growing jobs ended with none failed and none stuck. Half of them lost one machine of ten.
 
 ## The price
 
@@ -63,7 +69,6 @@ Eight jobs of 400 by 400 pieces of 4 KiB ran on ten local nodes that held 3.3 of
 
 - We first drew one sample from a stuck stage, and then trusted the running mean again. A stage whose first third was large got stuck a second time, on the same
   mistake, and would have been refused. It is now sampled each time.
-- We expected the overfull night to be slower than the one with room for all. Fewer jobs at once spill less.
 
 ## Measuring it again
 

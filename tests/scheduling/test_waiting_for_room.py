@@ -47,7 +47,8 @@ def test_a_job_waits_for_room_says_who_has_it_and_goes_on_when_that_ends(capfd, 
             refs = [make.remote(number, log) for number in range(60)]
             answer = total.remote(*refs)
             eventually(lambda: named in treadle.why(refs[-1]))
-            assert "it needs 120." in treadle.why(answer) and "ann's" in treadle.why(answer)
+            # The tasks that were sent before any result was known come first among its inputs.
+            eventually(lambda: all(words in treadle.why(answer) for words in ("it needs 120.", "ann's")))
             assert named in run("jobs", "--address", address)
             eventually(lambda: "This job waits for room" in capfd.readouterr().err)
             small = "treadle.init({!r}); say(len(treadle.get(treadle.remote(lambda: bytes(2**20)).remote())))"
