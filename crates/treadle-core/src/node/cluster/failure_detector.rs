@@ -58,6 +58,8 @@ struct WatchedNode {
     wanted_at: Time,
     /// A process has asked about the node. Its requests may be far apart, so a gap in them does not show that it has lost interest.
     has_waiter: bool,
+    /// Watching began because trust in the node ended.
+    was_trusted: bool,
     attention: Attention,
     /// The least attention that something has asked for, even in a crowd, and until when.
     asked_for: (Attention, Time),
@@ -146,6 +148,7 @@ impl WatchedNode {
             health: Health::Healthy,
             wanted_at: now,
             has_waiter: false,
+            was_trusted: false,
             attention,
             asked_for: (Attention::Little, Time(0)),
             pinged_since: Time(0),
@@ -363,6 +366,7 @@ impl FailureDetector {
         let was_trusted = self.trust.is_in_crowd() && !self.nodes.contains_key(&node);
         self.watch(now, node.into());
         if let Some(watched) = self.nodes.get_mut(&node).filter(|_| was_trusted) {
+            watched.was_trusted = true;
             let earlier = now.earlier_by(PROBE_EVERY);
             (watched.last_good, watched.probed_at, watched.pinged_since) = (earlier, earlier, now);
         }
@@ -720,6 +724,13 @@ impl FailureDetector {
     /// Lists the watched nodes that have made a round trip with this node, and have not been given up on since.
     pub fn answering_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)
+    }
+
+    /// Returns whether trust in the node has ended, and it has yet to answer.
+    pub fn is_unconfirmed(&self, node: NodeId) -> bool {
+        self.trust.is_in_crowd()
+            && (self.trust.is_in_doubt(node)
+                || self.nodes.get(&node).is_some_and(|it| it.was_trusted && !it.has_answered))
     }
 
     /// Lists the nodes that something relies on, and that are presumed to answer although they are not watched.

@@ -349,7 +349,7 @@ impl Cluster {
             _ if !membership.merge(ctx.now(), update.clone(), from) => {}
             GossipUpdate::ReplicasExist => {}
             GossipUpdate::Room(_) | GossipUpdate::Disk(_) => self.events.push_back(ClusterEvent::RoomChanged),
-            GossipUpdate::Doubt { node, .. } => self.peers.detector.trust.doubt(ctx.now(), node),
+            GossipUpdate::Doubt { node, .. } => self.doubt_with_its_machine(ctx, node),
             GossipUpdate::Node(state) => {
                 if state.status == MemberStatus::Silent {
                     self.peers.detector.trust.doubt(ctx.now(), state.member.id);
@@ -850,8 +850,7 @@ impl Cluster {
         due.probes.into_iter().map(probe).collect()
     }
 
-    /// If most do not, the fault is probably this node's own. It then does not count on hearing of others' faults, nor trouble
-    /// them with its doubts.
+    /// If most do not, the fault is probably this node's own. It then does not count on hearing of others' faults.
     fn neighbours_answer(&self, ctx: &Context) -> bool {
         let (detector, is_elsewhere) = (&self.peers.detector, scout::is_elsewhere(ctx, &self.peers));
         let (mut answering, mut late, mut given_up) = (0, 0, 0);
@@ -866,17 +865,26 @@ impl Cluster {
         answering >= late && (answering > 0 || given_up == 0)
     }
 
-    /// Only neighbours publish doubts, so an overloaded node cannot have everybody look at everybody.
-    fn publish_doubt(&mut self, ctx: &mut Context, node: NodeId) {
+    /// Only neighbours publish doubts, so an overloaded node cannot have everybody look at everybody. One that hears none of its
+    /// neighbours publishes nothing, since that would arrive only when its own trouble is over.
+    fn on_node_suspected(&mut self, ctx: &mut Context, node: NodeId) {
+        self.peers.detector.trust.on_loss(ctx.now());
         let is_news = self.peers.status(node).is_running() && !self.peers.detector.trust.is_in_doubt(node);
         if is_news
             && self.peers.uses_relays()
             && self.gossip.neighbours().any(|it| it == node)
-            && self.neighbours_answer(ctx)
+            && self.gossip.neighbours().any(|it| !self.peers.detector.is_late(ctx.now(), it))
         {
             self.merge(ctx, self.peers.membership.next_doubt_about(node), None);
             self.gossip.send_without_delay();
         }
+    }
+
+    /// The nodes of another machine usually stop together.
+    fn doubt_with_its_machine(&mut self, ctx: &Context, node: NodeId) {
+        let Peers { membership, detector, .. } = &mut self.peers;
+        let mates = membership.others().filter(|it| it.machine() == node.machine() && !ctx.is_on_this_machine(node));
+        mates.chain([node]).for_each(|it| detector.trust.doubt(ctx.now(), it));
     }
 
     pub fn has_health_changes(&self) -> bool {
@@ -910,7 +918,7 @@ impl Cluster {
                 Endpoint::Node(node) if health == Health::GivenUp && !self.is_degraded_but_heard(ctx, node) => {
                     self.publish_silence(ctx, node);
                 }
-                Endpoint::Node(node) if health == Health::Suspect => self.publish_doubt(ctx, node),
+                Endpoint::Node(node) if health == Health::Suspect => self.on_node_suspected(ctx, node),
                 Endpoint::Node(_) => {}
             }
         }

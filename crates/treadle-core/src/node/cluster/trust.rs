@@ -35,7 +35,7 @@ pub(super) struct Trust {
     relied_on: Map<NodeId, Time>,
     /// When each node was last put in doubt, unless it has made a round trip with this one since.
     doubts: Map<NodeId, Time>,
-    /// When the latest few nodes were listed as silent or dead.
+    /// When the latest few nodes were suspected here, or listed as silent or dead.
     losses: VecDeque<Time>,
     wave_until: Time,
 }

@@ -61,6 +61,8 @@ pub(super) struct CoHolder {
     /// A holder that cannot read its replicas is suspect too, although it is not silent.
     pub health: Health,
     pub is_silent: bool,
+    /// It is being asked whether it still runs. That is no reason to copy anything, but nobody may count on its replicas.
+    pub is_unconfirmed: bool,
     pub is_draining: bool,
 }
 
@@ -296,7 +298,7 @@ impl RepairPlanner {
     fn judge(&mut self, now: Time, set: &ReplicaSet, (bytes, has_failed): (u64, bool), view: &ClusterView) -> Need {
         let wanted = set.copies_wanted();
         let is_reachable = |co_holder: CoHolder| co_holder.health < Health::GivenUp;
-        let is_healthy = |co_holder: CoHolder| co_holder.health == Health::Healthy;
+        let is_healthy = |co_holder: CoHolder| co_holder.health == Health::Healthy && !co_holder.is_unconfirmed;
         // Every holder on a machine sees that a stripe is confined to it, so the one with the lowest id answers for that.
         let is_confined = |test: &dyn Fn(CoHolder) -> bool| {
             set.second_copy()

@@ -232,7 +232,12 @@ fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterVi
         let health = if others_have_given_up { Health::GivenUp } else { health };
         (health != Health::Dead).then_some((
             node,
-            CoHolder { health, is_silent: health != Health::Healthy, is_draining: state.has_begun_to_drain() },
+            CoHolder {
+                health,
+                is_silent: health != Health::Healthy,
+                is_unconfirmed: peers.detector().is_unconfirmed(node),
+                is_draining: state.has_begun_to_drain(),
+            },
         ))
     };
     let has_replicas = table.groups().next().is_some();

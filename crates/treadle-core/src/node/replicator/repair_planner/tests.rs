@@ -50,7 +50,10 @@ impl Holder {
     }
 
     fn set_co_holder(&mut self, co_holder: NodeId, health: Health, is_draining: bool) {
-        self.view.co_holders.insert(co_holder, CoHolder { health, is_silent: health != Health::Healthy, is_draining });
+        self.view.co_holders.insert(
+            co_holder,
+            CoHolder { health, is_silent: health != Health::Healthy, is_unconfirmed: false, is_draining },
+        );
     }
 
     fn tick_after(&mut self, wait: Duration) -> Vec<(StripeId, Goal)> {
