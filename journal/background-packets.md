@@ -29,7 +29,7 @@ The acknowledgements that remain are those of transfers that take over half a se
 
 **On real machines** this ran only together with outboxes and paced reads. The quarter night on 100 had no false suspicion. The heavy night on 400 sent about 25 datagrams a second
 and gave up on nobody, but **it had 567 and 1,890 suspicions in two runs, where the aim was 20.** A few machines each suspected up to 250 peers, and most others suspected one to five.
-We infer that those machines' networks stalled. That version still had such a machine look at all its co-holders. With every stage on all 400 machines there were 11,600.
+We infer that those machines' networks stalled. Such a machine looks at all its co-holders. With every stage on all 400 machines there were 11,600.
 Those machines' tunnel also sends a packet a second to each peer that was contacted lately, which no change here can remove.
 
 ## The options
@@ -72,14 +72,14 @@ machines can delay by seconds. For the same reason, a stall before a link's firs
    the holder is given up on 13 s later, at 29.5 s. This needs the survivors to see three of the losses. They do unless two nodes were all that joined the lost to the rest, which a random graph of this degree all but excludes.
    The owner's node also watches every holder, so this case matters only if that is lost too.
 5. **A partition between two co-holders alone** is not noticed until one needs the other. It destroys no copy, so no repair is due.
-6. **A node that is cut off** finds most of its neighbours late after 1 s, and then pings all whom it awaits, as before. Giving up on those neighbours ends its trust in the rest.
+6. **A node that is cut off** finds most of its neighbours late after 1 s, and then pings all whom it awaits, as before. Three suspicions end its trust in the rest.
 7. **The 100 ms.** Heartbeats are answered on their own thread as before. A node now gets about 12 a second, and one from each peer when it is put in doubt.
 
 ## Wrong guesses
 
 - We took the detector's probes for the largest part. They were a twelfth, since any acknowledgement already stood in for one.
 - A peer in doubt was first given a second to answer before it counted as late. A dead relay then held up reads for 4.8 s, where a test allows 4.
-- A node whose neighbours were silent first watched all its co-holders at once. Overload looks the same, and is the worst time for hundreds of new contacts.
+- A node whose neighbours were silent first watched all its co-holders at once. Overload looks the same, so we had it wait until it gave up on them. That [hid a lost machine](bugs/a-trusted-holder-hid-a-lost-machine.md), and three suspicions now suffice.
 - Neighbours that answered through a relay counted as answering. A nearly isolated node then waited 8 s before each search, and gave up on a healthy peer.
 - Watching only the doubted makes the sample of local health look like isolation after a wave. The trusted count as answering there.
 
