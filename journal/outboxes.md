@@ -31,7 +31,7 @@ that the sink answers them in one packet. Refusals, invitations and late holders
 | All jobs share 512 MiB for unsaved results, or a third of the store. That shrinks to an eighth once a result has waited 10 s. | A stripe keeps its whole result in memory. |
 | The owner has a result flushed for a `get`, a `wait`, a task with few inputs or a borrower. A rerun, a result that cannot be computed again, a drain and a quarantine never wait. | |
 | A stripe that has not left watches nobody, judges nobody, and does not count towards a stalled result. | Watching 400 sinks once [collapsed the cluster](runs/where-the-time-goes.md). |
-| A sink is passed over when it is suspect or degraded, or its batch has taken 6 s, or 1.5 s if it is the node's last. A quarter may be at once. | See below. |
+| A sink is passed over when it is suspect or degraded, or its batch has taken 6 s, or 1.5 s if it is the node's last, or it has taken under a third of its stripes for 2.5 s. A quarter may be at once. | See below. |
 | Its stripes go where the stage's latest map says, or else to one of two sinks that all makers agree on. It is sent nothing more until the hedged batch has arrived. | A hedge then cannot feed an overload, and a reader has few sources. |
 | The owner hears of a straggler 0.5 s after the other sinks have answered, and not when the result is saved. | The results that would have told it were the ones that waited. |
 
@@ -42,7 +42,7 @@ that the sink answers them in one packet. Refusals, invitations and late holders
 - Inputs were fetched ahead only if the budget had room when their task arrived. That was so for a node's first two to four readers, and the slot
   idled through every fetch of the others. They now wait for the budget in turn.
 
-Neither has been measured by itself. The model has no disks.
+Neither has been measured by itself. The model has no disks. Nor has one more change: a node with tasks scrubs a replica only once it is ten minutes old.
 
 ## What it gains
 
@@ -61,16 +61,17 @@ The small stripes gained less because their nodes ran out of tasks while the dri
 
 These are the model's seconds, in one run each. It charges little for a packet, so it shows the waiting.
 
-| Night | Before | f5732a53 | b8dbaafa |
-|---|---|---|---|
-| `equal 10` | 18.9 | 17.1 | 17.7 |
-| With a machine at 0.3 | 21.9 | 18.8 | 19.9 |
-| At 0.1 | 20.7 | 20.3 | 27.9 |
-| At 0.1 from the ninth second | 24.5 | 25.6 | 26.2 |
-| `mixed 50`, the mean job | 8.5 | 7.5 | 7.1 |
-| `alone 100` | 3.5 | 3.8 | 3.5 |
+| Night | Before | f5732a53 | b8dbaafa | Now |
+|---|---|---|---|---|
+| `equal 10` | 18.9 | 17.1 | 17.7 | 17.3 |
+| With a machine at 0.3 | 21.9 | 18.8 | 19.9 | 19.7 |
+| At 0.1 | 20.7 | 20.3 | 27.9 | 19.8 |
+| At 0.1 from the ninth second | 24.5 | 25.6 | 26.2 | 26.5 |
+| `mixed 50`, the mean job | 8.5 | 7.5 | 7.1 | 7.2 |
+| `alone 100` | 3.5 | 3.8 | 3.5 | 3.6 |
 
-On 400 real machines, f5732a53 with the first builds of the other changes took the heavy night from 278 s to 152.5 s, on a floor of 52.
+On 400 real machines, f5732a53 with the first builds of the other changes took the heavy night from 278 s on one set to 152.5 s on another, whose floor was 52.
+On one set of 100, the round's changes of that hour took the quarter night from 144 s and 53 packets a MiB to about 110 s and 35, with 1,243 hedges.
 
 ## What failed
 
@@ -78,6 +79,7 @@ On 400 real machines, f5732a53 with the first builds of the other changes took t
   to send and to take. The modelled job took 12.6 s, against 6.75 when healthy. Stopping when most sinks have a batch left it at 12.9, and 1 MiB with that gave 10.4.
 - **Leaving late sinks to the outlier detector** (f5732a53). It passes a peer over after about 1.6 s, for 4 to 60 s, and slow *reads* count too. The real nights had 20,000 to 66,000
   hedges, to random sinks. Readers then fetched a tenth of the data in scraps from hundreds of makers, and reading took 40 to 65 s where 12 would do.
+- **Judging a sink by its batch's time alone** (b8dbaafa). Among ten sinks, one at a tenth of the speed answers within 6 s. It also got every place that the others left free.
 - **Blaming a sink whenever few batches are left.** A slow maker then hedged its own last batches. A late batch must take three times as long as another sink's latest.
 
 ## Wrong guesses
@@ -90,6 +92,8 @@ On 400 real machines, f5732a53 with the first builds of the other changes took t
 
 - A `wait` for all of a stage's results flushes each of them, so such a program gets smaller batches.
 - A hedged batch stays in the link's queue, with its results, until the socket has taken it.
+- A machine that falls to a tenth in mid-stage costs the modelled job 2 s more than it did.
+- After a wave, idle machines read their disks at full speed. We believe that they verify their stores for the joiners, which is paced only beside tasks.
 - Repairs still go a stripe at a time, with a report to the owner for each.
 
 ## Measuring it again

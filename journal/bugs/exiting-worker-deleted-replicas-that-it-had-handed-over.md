@@ -13,12 +13,13 @@ That deletes the replicas and stores the value afresh. It then exited on the dri
 
 ## The fix
 
-A worker restores no argument once its handover has been sent (`owner/objects/values.rs`).
+We first forbade restoring after a handover. But a worker that crashed at the same moment would have left its heirs just as badly off.
+So a worker now keeps a restored argument's former replicas until the argument is freed (`owner/objects/values.rs`).
 
 ## The cost
 
-A reader in that moment waits for the holders, as it would a moment later.
+Such an argument may have four replicas for a while.
 
 ## The test
 
-`a_worker_restores_no_argument_once_its_handover_has_been_sent` in `owner/inheritance/mod.rs`.
+`a_worker_that_restores_an_argument_keeps_its_replicas_until_it_is_freed` in `owner/objects/tests.rs`.

@@ -541,6 +541,8 @@ pub const BATCH_STALLS_AFTER: Duration = Duration::from_millis(500);
 /// A node waits this long for the answer to a batch before it passes that sink over, or this long if it has nothing else to do.
 pub const BEAR_WITH_SINK_FOR: Duration = Duration::from_secs(6);
 pub const BEAR_WITH_LAST_SINK_FOR: Duration = Duration::from_millis(1500);
+/// An outbox that has not been empty for this long shows what part of its stripes its sink takes.
+pub const JUDGE_BACKLOG_AFTER: Duration = Duration::from_millis(2500);
 /// A stage's pieces are fetched from their makers if their sink has not sent them in this time.
 pub const ASK_MAKERS_AFTER: Duration = Duration::from_secs(3);
 /// A node whose outboxes have had a result for this long makes few more until it has caught up.

@@ -20,7 +20,8 @@ use crate::protocol::message::RequestId;
 use crate::protocol::striping::StageId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    BATCH_STALLS_AFTER, BEAR_WITH_LAST_SINK_FOR, BEAR_WITH_SINK_FOR, HOLD_STRIPES_FOR, STAGE_PAUSES_FOR,
+    BATCH_STALLS_AFTER, BEAR_WITH_LAST_SINK_FOR, BEAR_WITH_SINK_FOR, HOLD_STRIPES_FOR, JUDGE_BACKLOG_AFTER,
+    STAGE_PAUSES_FOR,
 };
 use crate::{Map, Set};
 
@@ -75,6 +76,8 @@ struct Outbox {
     /// The flushed pushes come first, and the others in the order in which they came.
     pushes: VecDeque<Queued>,
     bytes: u64,
+    /// When the outbox was last empty.
+    began_at: Time,
 }
 
 /// A batch is named by its first push.
@@ -104,6 +107,12 @@ impl Outbox {
             || ctx.now() - first.since >= HOLD_STRIPES_FOR
     }
 
+    /// Whether the sink has for long taken under a third of what has come for it. Fewer indices would not soon cure that.
+    fn is_hopeless(&self, ctx: &Context) -> bool {
+        let (lasted, oldest) = (ctx.now() - self.began_at, ctx.now() - self.first().since.max(self.began_at));
+        self.bytes >= 2 * ctx.scale().of(LARGEST_BYTES) && lasted >= JUDGE_BACKLOG_AFTER && 3 * oldest > 2 * lasted
+    }
+
     fn take_batch(&mut self, ctx: &Context) -> (Vec<RequestId>, u64) {
         let (mut ids, mut bytes) = (Vec::new(), 0);
         while let Some(push) = self.pushes.pop_front_if(|_| bytes < ctx.scale().of(LARGEST_BYTES)) {
@@ -118,7 +127,7 @@ impl Outbox {
 /// These methods follow what waits.
 impl Outboxes {
     pub fn add(&mut self, now: Time, sink: NodeId, push: Queued) {
-        let outbox = self.by_sink.entry(sink).or_default();
+        let outbox = self.by_sink.entry(sink).or_insert_with(|| Outbox { began_at: now, ..Outbox::default() });
         let position = match push.waits_for {
             Some(_) => outbox.pushes.len(),
             None => outbox.pushes.partition_point(|it| it.waits_for.is_none()),
@@ -207,8 +216,8 @@ impl Outboxes {
         if !has_place(count, bytes) {
             return Vec::new();
         }
-        let sinks = self.by_sink.len() + to_sink.keys().filter(|sink| !self.by_sink.contains_key(sink)).count();
-        let most_to_a_sink = places.div_ceil(sinks.max(1));
+        // A slow sink must not get the places that the others leave between two results.
+        let most_to_a_sink = places.div_ceil(self.sinks.max(1));
         let ready = self.by_sink.iter().filter(|(_, outbox)| is_open || outbox.is_ready(ctx));
         let mut turns = Vec::from_iter(ready.map(|(&sink, it)| (it.first().waits_for.is_some(), it.first().id, sink)));
         turns.sort_unstable();
@@ -282,15 +291,17 @@ impl Outboxes {
     /// Returns the sinks that are not worth waiting for, beside `passed_over` others.
     ///
     /// What a sink is not sent must be fetched later, in scraps. So one that is merely slow is waited for, while its owner gives it
-    /// fewer indices, unless its batch is the last thing that this node has to do. Many batches that all wait, with none overtaken, show
+    /// fewer indices, unless it is hopeless or its batch is the last thing that this node has to do. Many batches that all wait, with none overtaken, show
     /// only that this node is slow.
-    pub fn late_sinks(&self, now: Time, passed_over: usize) -> Set<NodeId> {
+    pub fn late_sinks(&self, ctx: &Context, passed_over: usize) -> Set<NodeId> {
+        let now = ctx.now();
         let (busy, few) = (self.busy_sinks(), (self.sinks / LATE_ONE_IN).max(1));
         let are_last = busy.len() <= few && self.holding.is_empty() && self.by_sink.keys().all(|it| busy.contains(it));
         let patience = if are_last { BEAR_WITH_LAST_SINK_FOR } else { BEAR_WITH_SINK_FOR };
         let is_late = |batch: &&Batch| {
             let (took, mut others) = (now - batch.sent_at, self.latest_answers.iter().filter(|it| it.0 != batch.sink));
-            took >= patience
+            let is_hopeless = self.by_sink.get(&batch.sink).is_some_and(|outbox| outbox.is_hopeless(ctx));
+            (took >= patience || is_hopeless)
                 && (self.delivered >= batch.overtaken_at || are_last)
                 && others.next().is_none_or(|&(_, usual)| took >= usual * LATE_FROM_TIMES)
         };

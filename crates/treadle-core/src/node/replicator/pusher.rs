@@ -591,7 +591,7 @@ impl Pusher {
         let (mut stuck, mut slow) = (Vec::new(), Vec::new());
         self.backed_up.retain(|_, receipt| !ctx.transport.is_delivered(*receipt));
         let passed_over = self.backed_up.keys().filter(|&&sink| may_push_to(ctx, peers, sink)).count();
-        self.late = self.outboxes.late_sinks(ctx.now(), passed_over);
+        self.late = self.outboxes.late_sinks(ctx, passed_over);
         for (&id, outgoing) in &self.outgoing {
             let is_possible = |&node: &NodeId| match outgoing.passage {
                 Passage::Queued => {

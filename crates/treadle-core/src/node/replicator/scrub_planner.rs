@@ -7,6 +7,7 @@
 //!   freed or has failed.
 //! - In the background, every replica that is older than [`SCRUB_FROM_AGE`] is verified about once in [`SCRUB_EVERY`],
 //!   at an average of no more than [`BACKGROUND_BYTES_PER_SECOND`]. A job whose objects are freed sooner pays nothing.
+//!   While this node has tasks, the `scrubber` lists only those that are older than [`SCRUB_EVERY`].
 //!   However slow its reads are, the background pass spends no more than a tenth of the time on them.
 //! - The requests that a joining node causes share one pass, since together they cover the whole store. While this node has
 //!   tasks, that pass too spends only a tenth of the time reading, after its first [`UNPACED_BYTES`]. Machines join one after

@@ -11,7 +11,7 @@ use crate::node::store::{LoadFor, Part, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::NodeToNode;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{BUSY_AFTER_A_TASK_FOR, SCRUB_FROM_AGE};
+use crate::protocol::timing::{BUSY_AFTER_A_TASK_FOR, SCRUB_EVERY, SCRUB_FROM_AGE};
 
 #[derive(Debug, Default)]
 pub(super) struct Scrubber {
@@ -53,7 +53,9 @@ impl Scrubber {
             self.planner.begin_sweep(replicated().filter(|stripe| store.parts().is_on_disk(stripe)));
         }
         if self.planner.is_background_pass_due(ctx.now()) {
-            let is_old = |part: &Part| ctx.now() - part.stored_at >= SCRUB_FROM_AGE;
+            // A busy node's replicas are mostly about to be read and freed, so they wait for as long as any may.
+            let least_age = if self.planner.is_node_busy { SCRUB_EVERY } else { SCRUB_FROM_AGE };
+            let is_old = |part: &Part| ctx.now() - part.stored_at >= least_age;
             let old = replicated().filter(|stripe| store.parts().parts_with(stripe).any(is_old));
             self.planner.begin_background_pass(ctx.now(), old, |stripe| table.get(stripe).is_some());
         }

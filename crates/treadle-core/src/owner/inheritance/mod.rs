@@ -266,7 +266,6 @@ impl InheritanceProtocol {
         self.creator.send_lineage(ctx, objects, true);
         ctx.send_inheritance(driver, Inheritance::HandOver { id, saved, escaped, no_other_borrowers });
         self.handover = Handover::Sent { id, is_redundant };
-        objects.note_handover();
         self.heir.check_creators(ctx, objects, &mut self.takeovers);
     }
 
@@ -378,29 +377,5 @@ impl InheritanceProtocol {
         self.creator.check_invariants();
         self.takeovers.check_invariants(objects);
         assert!(!ctx.is_driver() || (self.heir.is_idle() && !self.has_handover_begun()), "a driver acted as a worker");
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-
-    use super::*;
-
-    #[test]
-    fn a_worker_restores_no_argument_once_its_handover_has_been_sent() {
-        for hands_over in [false, true] {
-            let (mut ctx, mut inheritance) = (Context::sample_worker(), InheritanceProtocol::default());
-            let (mut objects, large) = (Objects::new(ctx.id()), Bytes::from(vec![7; 200 << 10]));
-            let [small, argument] = [Bytes::from("value"), large.clone()]
-                .map(|value| objects.put(&mut ctx, value, Vec::new(), true).record);
-            objects.arguments_mut().insert(ctx.now(), argument, large, u64::MAX);
-            if hands_over {
-                let estate = |_: &mut Objects| Estate { records: Set::from_iter([small]), ..Estate::default() };
-                inheritance.advance_handover(&mut ctx, &mut objects, false, estate);
-            }
-            assert_eq!(inheritance.has_handover_begun(), hands_over);
-            assert_eq!(objects.restore_argument(&mut ctx, argument), !hands_over);
-        }
     }
 }

@@ -249,6 +249,11 @@ impl Objects {
     pub fn free(&mut self, ctx: &mut Context, id: RecordId) -> bool {
         self.unavailable.remove(id);
         self.kept_arguments.take(id);
+        if !self.kept_arguments.former.is_empty()
+            && let Some(former) = self.kept_arguments.former.remove(&id)
+        {
+            self.table.delete_replicas(ctx, id, former);
+        }
         let may_remove = self.table.free(ctx, id);
         if may_remove {
             self.remove(id);

@@ -202,3 +202,20 @@ fn a_loss_that_the_driver_declared_in_a_silent_creators_place_ends_when_the_crea
     ctx.set_health(&[], Health::Healthy);
     assert_eq!(status_after_scan(&mut ctx, &mut objects), Status::Saved);
 }
+
+#[test]
+fn a_worker_that_restores_an_argument_keeps_its_replicas_until_it_is_freed() {
+    let deletes = |ctx: &mut Context| {
+        ctx.take_sent_to_nodes().into_iter().any(|(_, message)| matches!(message, OwnerToNode::DeleteReplicas(_)))
+    };
+    for (mut ctx, keeps) in [(Context::sample_driver(), false), (Context::sample_worker(), true)] {
+        let (mut objects, value) = (Objects::new(ctx.id()), Bytes::from("value"));
+        let (id, locations) = (objects.put_in_memory(&mut ctx, value.clone()).record, stored_on(0, [2, 3]));
+        objects.table.set_state(&mut ctx, id, RecordState::Stored(locations.clone()));
+        objects.arguments_mut().insert(ctx.now(), id, value, u64::MAX);
+        assert!(objects.restore_argument(&mut ctx, id));
+        assert_eq!([!deletes(&mut ctx), objects.is_former_attempt(locations.attempt_id(id))], [keeps; 2]);
+        objects.free(&mut ctx, id);
+        assert_eq!((deletes(&mut ctx), objects.is_former_attempt(locations.attempt_id(id))), (keeps, false));
+    }
+}

@@ -122,14 +122,14 @@ impl Objects {
                 <= budget_for_arguments(ctx).min(ctx.value_memory_budget() as u64 / 2)
     }
 
-    /// The driver is being told where this worker's records are, for the last time. Restoring an argument would delete those replicas.
-    pub fn note_handover(&mut self) {
-        self.is_handed_over = true;
+    /// Whether these are the replicas that an argument had before it was restored.
+    pub fn is_former_attempt(&self, attempt_id: AttemptId) -> bool {
+        self.kept_arguments.former.get(&attempt_id.record).is_some_and(|it| it.attempt == attempt_id.attempt)
     }
 
     /// Serves an argument from this process's own copy from now on. Returns `false` if there is none.
     pub fn restore_argument(&mut self, ctx: &mut Context, id: RecordId) -> bool {
-        let Some(piece) = self.kept_arguments.get(id).filter(|_| !self.is_handed_over).cloned() else { return false };
+        let Some(piece) = self.kept_arguments.get(id).cloned() else { return false };
         if !self.owns(id) {
             // Its creator may come back, and then has the last word on where the record is.
             self.table[id].set_remade(true);
@@ -139,7 +139,10 @@ impl Objects {
         self.kept_arguments.take(id);
         // A node asks only a record's creator for its pieces, so an inherited one must travel with its task.
         let state = if id.owner == ctx.id() { RecordState::Pieces(vec![piece]) } else { RecordState::Value(piece) };
-        self.table.set_state(ctx, id, state);
+        match self.table.replace_state(id, state) {
+            Some(former) if ctx.is_driver() => self.table.delete_replicas(ctx, id, former),
+            former => self.kept_arguments.former.extend(former.map(|it| (id, it))),
+        }
         self.mark_available(ctx, id);
         self.on_saved_record_changed(id);
         true

@@ -50,7 +50,7 @@ impl HolderReports {
         if is_expected {
             self.early.insert((node, attempt_id, indices));
         }
-        is_named_by_standby_record || is_expected
+        is_named_by_standby_record || is_expected || objects.is_former_attempt(attempt_id)
     }
 
     pub fn examine_reinforced(&mut self, objects: &mut Objects) {

@@ -45,7 +45,7 @@ impl Fixture {
     }
 
     fn late(&self) -> Set<NodeId> {
-        self.outboxes.late_sinks(self.ctx.now(), 0)
+        self.outboxes.late_sinks(&self.ctx, 0)
     }
 }
 
@@ -123,7 +123,7 @@ fn sinks_that_never_answer_keep_no_other_waiting_and_alone_are_judged() {
     fixture.outboxes.flush_ended_stages(fixture.ctx.now(), |_| false);
     assert!(fixture.late().is_empty());
     wait(&mut fixture.ctx, BEAR_WITH_LAST_SINK_FOR);
-    assert_eq!(fixture.outboxes.late_sinks(fixture.ctx.now(), 90).len(), 10);
+    assert_eq!(fixture.outboxes.late_sinks(&fixture.ctx, 90).len(), 10);
     assert!(fixture.late().len() == 40 && fixture.late().iter().all(is_slow));
 }
 
@@ -151,6 +151,29 @@ fn the_outboxes_are_full_when_most_sinks_have_a_whole_batch_and_never_for_one_sl
         assert!(fixture.outboxes.are_full(&fixture.ctx));
         taken.iter().filter(|(_, sink, _)| *sink != node(1)).for_each(|batch| fixture.answer(batch));
         assert!(!fixture.outboxes.are_full(&fixture.ctx));
+    }
+}
+
+#[test]
+fn a_sink_that_keeps_answering_is_passed_over_only_if_it_takes_under_a_third() {
+    for (answers_every, is_late) in [(3, false), (12, true)] {
+        let (mut fixture, mut slow, mut has_been_late) = (Fixture::with_results(0), Vec::new(), false);
+        for step in 1..200 {
+            (0..4).for_each(|_| fixture.add(stage(), 1..=20));
+            while let taken = fixture.take(false)
+                && !taken.is_empty()
+            {
+                for batch in taken {
+                    if batch.1 == node(1) { slow.push(batch) } else { fixture.answer(&batch) }
+                }
+            }
+            fixture.tick_after(JUDGE_BACKLOG_AFTER / 25);
+            has_been_late |= !fixture.late().is_empty();
+            if step % answers_every == 0 {
+                slow.drain(..).for_each(|batch| fixture.answer(&batch));
+            }
+        }
+        assert_eq!(has_been_late, is_late);
     }
 }
 

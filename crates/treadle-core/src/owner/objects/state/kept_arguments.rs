@@ -7,11 +7,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::Map;
 use crate::protocol::ids::RecordId;
+use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::time::Time;
 
 #[derive(Debug, Default)]
@@ -22,6 +24,9 @@ pub struct KeptArguments {
     /// Each has whether its further copy has been asked for.
     unkept: Map<RecordId, bool>,
     reviews: Vec<(Time, RecordId)>,
+    /// The replicas of the arguments that a worker has restored. They stay until the argument is freed, because they are all that its
+    /// heirs know of if the worker exits or dies just then.
+    pub former: Map<RecordId, Arc<ReplicaLocations>>,
 }
 
 impl KeptArguments {

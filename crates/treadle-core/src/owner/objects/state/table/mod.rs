@@ -163,6 +163,14 @@ impl ObjectTable {
 
     /// The one place where an owned record takes on or gives up a value or a set of replicas.
     pub fn set_state(&mut self, ctx: &mut Context, id: RecordId, state: RecordState) {
+        if let Some(locations) = self.replace_state(id, state) {
+            self.replicas.delete(ctx, id, locations);
+        }
+    }
+
+    /// Works like [`Self::set_state`], but returns the record's former replicas, which the caller must have deleted in the end.
+    #[inline]
+    pub fn replace_state(&mut self, id: RecordId, state: RecordState) -> Option<Arc<ReplicaLocations>> {
         self.take_original(id);
         self.value_bytes += state.bytes();
         if let RecordState::Stored(locations) = &state {
@@ -170,11 +178,10 @@ impl ObjectTable {
         }
         let old = mem::replace(&mut self[id].state, state);
         self.value_bytes -= old.bytes();
-        if let RecordState::Stored(locations) = old {
-            self[id].set_search_result(None);
-            self.replicas.remove(&locations);
-            self.replicas.delete(ctx, id, locations);
-        }
+        let RecordState::Stored(locations) = old else { return None };
+        self[id].set_search_result(None);
+        self.replicas.remove(&locations);
+        Some(locations)
     }
 
     /// Gives a record whose value is in memory its replicas. The value stays too, for as long as a stripe has one holder,
