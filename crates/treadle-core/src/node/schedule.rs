@@ -44,6 +44,7 @@ steps! {
         /// This comes after `GrantSlots`, so that a CPU that is between two tasks does not seem idle.
         Outboxes,
         NodeSets,
+        Room,
         Gossip,
         Subscriptions,
         /// This comes before `Pulls`, which spends the credit that readers have returned.
@@ -78,6 +79,7 @@ steps! {
         Store,
         Workers,
         Demands,
+        Room,
         Leases,
         Actors,
         /// This comes before `Drain`, which needs a fresh count of the bytes that must still be moved.
@@ -163,6 +165,7 @@ impl Node {
             Work::Pipeline => executor.pipeline_tasks(ctx),
             Work::FeedActors => executor.feed_actors(ctx),
             Work::Backpressure => executor.signal_backpressure(ctx),
+            Work::Room => self.room.review(ctx, cluster),
             Work::Outboxes if replicator.has_queued_pushes() => {
                 let (is_open, has_tasks) = (!executor.is_busy_making(ctx), |stage| executor.has_tasks_of(stage));
                 replicator.send_batches(ctx, store, is_open, has_tasks)
@@ -203,6 +206,7 @@ impl Node {
             Work::Pipeline => now_if(self.executor.may_have_tasks_to_pipeline()),
             Work::FeedActors => now_if(self.executor.has_actors_to_feed(&self.ctx)),
             Work::Backpressure => self.executor.backpressure_due_at(),
+            Work::Room => self.room.review_due_at(),
             Work::Outboxes => now_if(self.replicator.has_batches_to_send()),
             Work::NodeSets => self.sharing.node_sets_due_at(),
             Work::Gossip => self.cluster.gossip_due_at(self.ctx.now()),
@@ -271,6 +275,7 @@ impl Node {
                     executor.hand_back_tasks_behind_commits(ctx);
                 }
             }
+            Periodic::Room => self.room.tick(ctx),
             Periodic::Demands => sharing.tick(ctx, cluster),
             Periodic::Leases => executor.renew_leases(ctx),
             Periodic::Actors => executor.review_actors(ctx),
@@ -323,6 +328,7 @@ impl Node {
             | Periodic::Routes
             | Periodic::Neighbours
             | Periodic::Runs
+            | Periodic::Room
             | Periodic::Outliers
             | Periodic::Pulls
             | Periodic::Credit

@@ -517,6 +517,29 @@ const _: () = assert!(fit_within(&[GIVE_UP_AFTER, HEARTBEAT_INTERVAL, TICK, SILE
 
 // Sharing the cluster between jobs. Nothing but speed depends on these.
 
+/// An actor that has had no call for this long may have its CPUs lent to other users.
+pub const ACTOR_IS_IDLE_AFTER: Duration = Duration::from_millis(500);
+
+/// A node works out which jobs have room at most this often.
+pub const RULE_ON_ROOM_AT_MOST_EVERY: Duration = Duration::from_millis(10);
+/// How often a node asks how much its disks have free, whether it spills or not.
+pub const SURVEY_DISK_EVERY: Duration = Duration::from_secs(15);
+/// For this long after a scaler has looked at a node, the cluster is expected to grow if it must.
+pub const SCALER_COUNTS_FOR: Duration = Duration::from_secs(60);
+/// A job is idle once it has run no task and freed nothing for this long. Other jobs then stop counting on its room.
+pub const JOB_IS_IDLE_AFTER: Duration = Duration::from_secs(15);
+/// So is a job whose tasks are running, if none has ended for this long.
+pub const HUNG_JOB_IS_IDLE_AFTER: Duration = Duration::from_secs(3600);
+/// How long a job waits for room that idle jobs hold, or that only silent or further nodes could give.
+pub const WAIT_FOR_IDLE_JOBS: Duration = Duration::from_secs(180);
+/// How long jobs wait for each other's room before the newest gives way. Any stale claim has been corrected by then.
+pub const WAIT_IN_DEADLOCK: Duration = Duration::from_secs(20);
+/// A job fails once it has been known for this long to be larger than the cluster.
+pub const TOO_LARGE_AFTER: Duration = Duration::from_secs(2);
+/// When the user is first told that a job waits for room, and how often after that.
+pub const MENTION_WAIT_AFTER: Duration = Duration::from_secs(2);
+pub const MENTION_WAIT_EVERY: Duration = Duration::from_secs(60);
+
 /// How often an owner repeats its demand, and how long a demand counts if it is not repeated.
 pub const RENEW_DEMAND_EVERY: Duration = Duration::from_secs(3);
 pub const DEMAND_LASTS: Duration = Duration::from_secs(8);
@@ -529,6 +552,10 @@ pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
 pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);
 /// After a stage's first result, its owner waits this long for a few more before it maps the stage.
 pub const WAIT_FOR_MORE_SHAPES: Duration = Duration::from_millis(100);
+/// A stage's home is taken to be final when no other job has made it move for this long.
+pub const HOME_SETTLES_IN: Duration = Duration::from_secs(1);
+/// A stage that has not grown for this long has all its tasks.
+pub const LONGEST_PAUSE_IN_A_STAGE: Duration = Duration::from_secs(2);
 /// The longest that a node holds a result back for its stage to be mapped.
 pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
 const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));

@@ -24,6 +24,8 @@ mod machine;
 mod night;
 mod night_job;
 #[cfg(test)]
+mod overfull;
+#[cfg(test)]
 mod partial_partitions;
 mod shuffle;
 mod traffic;

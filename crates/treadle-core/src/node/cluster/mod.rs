@@ -58,6 +58,7 @@ use self::link_tester::LinkTester;
 use self::local_health::ISOLATION_SAMPLE;
 pub(super) use self::local_health::LocalHealth;
 use self::lost_neighbours::LostNeighbours;
+pub(super) use self::membership::Membership;
 pub(super) use self::outliers::Transfer;
 use self::partition_notifier::PartitionNotifier;
 pub(super) use self::peers::Peers;
@@ -114,6 +115,8 @@ pub(crate) enum ClusterEvent {
         demand: Demand,
         had_demand: bool,
     },
+    /// A claim to room, or the size of a disk, has changed.
+    RoomChanged,
     ProcessAttached(OwnerId),
     /// A driver that was last attached to this node has attached to another.
     DriverMovedAway(OwnerId),
@@ -330,7 +333,8 @@ impl Cluster {
                     self.publish_own_state(ctx, status, state.incarnation + 1);
                 }
             }
-            GossipUpdate::Demand(demand) => {
+            GossipUpdate::Demand(ref demand) => {
+                let demand = demand.clone();
                 let had_demand = membership.demand_of(demand.owner).is_some_and(|known| known.cpu > 0);
                 if membership.merge(ctx.now(), update, from) {
                     self.events.push_back(ClusterEvent::DemandChanged { demand, had_demand });
@@ -344,6 +348,7 @@ impl Cluster {
             }
             _ if !membership.merge(ctx.now(), update.clone(), from) => {}
             GossipUpdate::ReplicasExist => {}
+            GossipUpdate::Room(_) | GossipUpdate::Disk(_) => self.events.push_back(ClusterEvent::RoomChanged),
             GossipUpdate::Doubt { node, .. } => self.peers.detector.trust.doubt(ctx.now(), node),
             GossipUpdate::Node(state) => {
                 if state.status == MemberStatus::Silent {
