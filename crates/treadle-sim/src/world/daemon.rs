@@ -22,8 +22,9 @@ use crate::oracle::End;
 use crate::python::ACTOR_RESOURCE;
 
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
-/// Jobs gossip their claims to so little room, but all fit in it. `lockstep/overfull.rs` has the nights on which they do not.
-const SURVEYED_DISK_BYTES: u64 = 16 << 20;
+/// These disks have no real limit. The larger jobs gossip their claims to this much, and all fit in it.
+/// `lockstep/overfull.rs` has the nights on which they do not.
+const SURVEYED_DISK_BYTES: u64 = 256 << 20;
 /// A slow node runs only in the first tenth of each period of this length.
 const THROTTLE_PERIOD_MICROS: u64 = 100_000;
 
