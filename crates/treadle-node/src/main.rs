@@ -31,6 +31,7 @@ fn share_one_c_heap() {
 }
 
 fn main() -> ExitCode {
+    treadle_core::node::set_trial(std::env::var("TREADLE_TRIAL").ok());
     init::leave_reaping_to_a_parent();
     share_one_c_heap();
     match cli::Command::parse().run() {

@@ -56,6 +56,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    treadle_core::node::set_trial(std::env::var("TREADLE_TRIAL").ok());
     let passed = match Command::parse() {
         Command::Replay { seed } => replay(seed),
         Command::Grow { nodes } => {

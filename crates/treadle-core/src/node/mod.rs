@@ -298,3 +298,8 @@ impl Node {
         self.drain.check_invariants(peers);
     }
 }
+
+/// Temporary: chooses between the two designs for large stages.
+pub fn set_trial(trial: Option<String>) {
+    sharing::TRIAL_B.store(trial.as_deref() == Some("b"), std::sync::atomic::Ordering::Relaxed);
+}

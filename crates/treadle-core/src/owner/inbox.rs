@@ -160,6 +160,7 @@ impl Owner {
             }
             WorkerThawed(attempt_id) => tasks.on_worker_thawed(ctx, objects, placement, attempt_id),
             InputsUnread { attempt_id, positions } => tasks.on_inputs_unread(attempt_id, positions),
+            ResultQueued { attempt_id, took } => tasks.on_result_queued(ctx, objects, placement, attempt_id, took),
             ResultStalled(attempt_id) => tasks.on_result_stalled(ctx, objects, placement, attempt_id),
             AttemptRestarted(attempt_id, worker) => tasks.on_attempt_restarted(ctx, attempt_id, worker),
             KilledForMemory { attempt_id, after, reason } => {
@@ -179,7 +180,7 @@ impl Owner {
             NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}
             NodeSet(set) => placement.on_node_set(ctx, set),
             Room(bytes) => placement.on_room(node, bytes),
-            StageResult { shape, late } => placement.on_result_shape(ctx, objects, &shape, &late),
+            StageResult { shape, late } => placement.on_result_shape(ctx, objects, node, &shape, &late),
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
             Membership(states) => self.on_membership(node, states),
 

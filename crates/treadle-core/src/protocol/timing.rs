@@ -161,6 +161,14 @@ const _: () = assert!(fit_within(&[HARMLESS_PAUSE, TICK, SEARCH_TAKES], GIVE_UP_
 
 // Transfers between nodes.
 
+/// A path of large packets is taken for a tunnel if no round trip was shorter than this. Loopback's take a few microseconds.
+pub const TUNNELS_ROUND_TRIP_FROM: Duration = Duration::from_micros(100);
+/// How long a tunnelled link waits for the next packet of a burst before it reads, for each link of its node that waits so.
+pub const AWAIT_NEXT_PACKET_FOR: Duration = Duration::from_millis(2);
+/// The longest that such a link leaves bytes unread. After 40 ms the kernel would acknowledge them anyway.
+pub const LONGEST_READ_DELAY: Duration = Duration::from_millis(30);
+/// By this time after a link's last read, the kernel has sent its delayed acknowledgement.
+pub const LINK_RESTS_AFTER: Duration = Duration::from_millis(100);
 /// How often the progress of a link is sampled while it has data to deliver.
 pub const LINK_SAMPLE_PERIOD: Duration = TICK;
 /// A link is failing once its bad samples exceed its good ones by this long, while its peer still answers heartbeats.
@@ -505,9 +513,19 @@ pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
 pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);
 /// After a stage's first result, its owner waits this long for a few more before it maps the stage.
 pub const WAIT_FOR_MORE_SHAPES: Duration = Duration::from_millis(100);
+/// A stage that has not grown for this long has all its tasks.
+pub const LONGEST_PAUSE_IN_A_STAGE: Duration = Duration::from_secs(2);
 /// The longest that a node holds a result back for its stage to be mapped.
 pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
 const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));
+/// The longest that a busy node holds a stripe back, for later results to fill its batch.
+pub const HOLD_STRIPES_FOR: Duration = Duration::from_secs(5);
+/// A stage that has had no task on a node for this long is taken to have ended there, although other stages go on.
+pub const STAGE_PAUSES_FOR: Duration = Duration::from_millis(500);
+/// A batch that is answered within this time costs no heartbeat. If none is, they all give up their places in flight.
+pub const BATCH_STALLS_AFTER: Duration = Duration::from_millis(500);
+/// A node whose outboxes have had a result for this long makes few more until it has caught up.
+pub const OUTBOXES_ARE_BEHIND_AFTER: Duration = HOLD_STRIPES_FOR.saturating_mul(2);
 /// A node that takes a stripe within this time of most others is not late.
 pub const STRIPE_IS_LATE_AFTER: Duration = Duration::from_millis(20);
 /// A node that is this late with a stripe holds up the stripe's maker.

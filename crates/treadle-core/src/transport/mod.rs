@@ -101,6 +101,14 @@ impl Transport {
         self.send_on(to, Lane::Bulk, message, weight);
     }
 
+    /// Queues messages that may be overtaken, but not by each other. They take the lane that one message of their weight would.
+    pub fn send_together(&mut self, to: Endpoint, messages: Vec<Message>) {
+        let is_bulk = messages.iter().map(Message::weight).sum::<usize>() >= BULK_FROM_BYTES;
+        for message in messages {
+            if is_bulk { self.send_in_bulk(to, message) } else { self.send(to, message) }
+        }
+    }
+
     /// Queues the reply to a message that may have been bulk. The reply must mean the same whatever overtakes it.
     ///
     /// It takes the bulk lane if that owes an acknowledgement and has no data for it to wait behind, so that one packet carries both.

@@ -45,7 +45,6 @@ const LONGEST_ATTACHMENT: u64 = 1 << 38;
 const MOST_DESCRIPTORS: usize = 64;
 /// A sender that is not reading gets no receipts, so a writer that has no room for a step also looks again this often.
 pub(crate) const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(20);
-const SCRATCH_BYTES: usize = 256 << 10;
 
 /// How much of the bytes that were waiting in a socket one read took.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,10 +65,15 @@ pub(crate) enum WithoutDescriptors {
     MapAside,
 }
 
-/// Lends a buffer to read into. The buffer belongs to the thread, so an idle link holds none.
-pub(crate) fn with_scratch<R>(read: impl FnOnce(&mut [u8]) -> R) -> R {
-    thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; SCRATCH_BYTES]));
-    SCRATCH.with_borrow_mut(|scratch| read(scratch))
+/// Lends a buffer. The buffer belongs to the thread, so an idle link holds none.
+pub(crate) fn with_scratch<R>(len: usize, work: impl FnOnce(&mut [u8]) -> R) -> R {
+    thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::default());
+    SCRATCH.with_borrow_mut(|scratch| {
+        if scratch.len() < len {
+            *scratch = vec![0; len];
+        }
+        work(&mut scratch[..len])
+    })
 }
 
 /// The header that precedes each attachment.

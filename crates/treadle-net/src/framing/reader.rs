@@ -122,12 +122,13 @@ impl FrameReader {
     }
 
     /// Returns the memory for the next bytes if they belong to an attachment, and an empty slice otherwise. The caller
-    /// reads straight into that memory, and then calls [`Self::filled`].
-    pub fn destination(&mut self) -> &mut [u8] {
+    /// reads straight into that memory, and then calls [`Self::filled`]. It has at least `wanted` bytes if the attachment
+    /// lacks that many.
+    pub fn destination(&mut self, wanted: usize) -> &mut [u8] {
         let Expecting::Body { buffer, filled, prepared } = &mut self.expecting else { return &mut [] };
-        if filled == prepared {
-            *prepared = buffer.len().min(*filled + PREPARE_BYTES);
-            buffer.prepare(*filled..*prepared);
+        if *prepared < buffer.len().min(*filled + wanted) {
+            let from = mem::replace(prepared, buffer.len().min(*prepared + PREPARE_BYTES));
+            buffer.prepare(from..*prepared);
         }
         &mut buffer[*filled..*prepared]
     }
@@ -159,7 +160,7 @@ impl FrameReader {
                 Expecting::Notice => NOTICE_BYTES,
                 Expecting::AttachmentHeader => HEADER_BYTES,
                 Expecting::Body { .. } => {
-                    let count = std::io::Read::read(&mut bytes, self.destination())?;
+                    let count = std::io::Read::read(&mut bytes, self.destination(1))?;
                     self.filled(count, frames)?;
                     continue;
                 }

@@ -2,7 +2,9 @@
 
 mod connector;
 mod encrypted;
+mod pacing;
 mod progress;
+pub(crate) mod records;
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};

@@ -137,6 +137,27 @@ pub(super) fn run_and_keep(
             jobs.get(nth).is_some_and(|job| elapsed >= job.starts_after && drivers[nth].is_submitting(job))
         };
         if elapsed.as_millis().is_multiple_of(BUSY_SAMPLE.as_millis()) {
+            if std::env::var("NIGHT_LOG").is_ok() {
+                let sent = |of: fn(u64, u64) -> u64| {
+                    cluster
+                        .hosts
+                        .iter()
+                        .map(|it| it.node.report().counters)
+                        .map(|it| of(it.bytes_pushed, it.bytes_fetched))
+                        .sum::<u64>()
+                        >> 30
+                };
+                let busy =
+                    machines.iter().map(|machine| machine.busy_s).sum::<f64>() - busy_so_far.last().unwrap_or(&0.0);
+                eprintln!(
+                    "{elapsed:?} busy {:.0} pushed {} fetched {} peers {:.0} ends {:?}",
+                    busy / 5.0,
+                    sent(|a, _| a),
+                    sent(|_, b| b),
+                    cluster.mean(|host| host.linked.len()),
+                    Vec::from_iter(ends.iter().map(|it: &Option<Duration>| it.map_or(0, |it| it.as_secs())))
+                );
+            }
             busy_so_far.push(machines.iter().map(|machine| machine.busy_s).sum::<f64>());
         }
         let for_drivers = cluster.step_with_costs(&mut machines, jobs, is_submitting);

@@ -44,6 +44,7 @@ impl Fixture {
 
     /// Returns the target and the id of each push that has been sent.
     fn pushes(&mut self) -> Vec<(NodeId, RequestId)> {
+        self.replicator.send_batches(&mut self.ctx, &self.store, true, |_| false);
         self.replicator.check_invariants(&self.store);
         let push = |(to, message)| if let NodeToNode::Push { id, .. } = message { Some((to, id)) } else { None };
         sent_to_nodes(&mut self.ctx).into_iter().filter_map(push).collect()

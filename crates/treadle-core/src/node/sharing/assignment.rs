@@ -6,7 +6,7 @@
 //! that have least to do. Then each job takes its quota of nodes for its tasks, from its own home as far as it can. So a job
 //! keeps its workers and its links while others come and go, and no other job's tasks hold up the nodes that it waits for.
 
-use super::quotas::{FAR_LARGER, Request, nodes_wanted, quotas};
+use super::quotas::{FAR_LARGER, LEAST_NODES, Request, at_least_half_the_mean, nodes_wanted, quotas};
 use crate::Map;
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
@@ -29,14 +29,19 @@ pub(super) struct Share {
 pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Option<Share> {
     // A job that only reads lends its nodes to the others, unless they include one that should let it go first.
     let largest = requests.iter().filter(|it| !it.data.is_reading).filter_map(|it| it.data.stage_bytes).max();
-    let goes_first = |it: &Request| it.data.stage_bytes.zip(largest).is_some_and(|(its, most)| its < most / FAR_LARGER);
+    let is_far_smaller =
+        |it: &Request| it.data.stage_bytes.zip(largest).is_some_and(|(its, most)| its < most / FAR_LARGER);
+    let goes_first = |it: &Request| !it.data.is_large() && is_far_smaller(it);
     let mut rivals =
         Vec::from_iter(requests.iter().filter(|it| it.job == job || !it.data.is_reading || goes_first(it)));
     rivals.sort_unstable_by_key(|request| request.job);
     let (own, quotas) = (rivals.iter().position(|request| request.job == job)?, quotas(ring, &rivals)?);
     let homes = choose_homes(ring, &rivals);
     let mut positions = deal_nodes(ring.len(), &rivals, &homes, &quotas).swap_remove(own);
-    let widest = rivals.iter().zip(&homes).filter(|(it, home)| it.data.has_stage && home.len > MOST_SINKS);
+    let widest = rivals
+        .iter()
+        .zip(&homes)
+        .filter(|(it, home)| it.data.has_stage && home.len > MOST_SINKS && !is_far_smaller(it));
     let spared = Vec::from_iter(widest.map(|(it, _)| it.job.driver.home));
     positions.retain(|&position| !spared.contains(&ring[position].id));
 
@@ -75,7 +80,15 @@ fn whole_ring_from(home: Stretch, ring_len: usize) -> impl Iterator<Item = usize
 /// within seconds, so they never move a stage's home, and only those that were there first make it narrower.
 fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Stretch> {
     let mut layouts = Map::<(bool, usize), Vec<Stretch>>::default();
+    let large_homes = homes_of_large_stages(ring.len(), rivals);
     let home = |own: &&Request| {
+        if let Some(&home) = large_homes.get(&own.job) {
+            return if super::is_trial_b() && own.data.sinks.is_none() {
+                Stretch { len: ring.len(), ..home }
+            } else {
+                home
+            };
+        }
         let lasts = |it: &&Request| {
             it.data.stage_bytes.zip(own.data.stage_bytes).is_none_or(|(its, ours)| its >= ours / FAR_LARGER)
         };
@@ -96,20 +109,40 @@ fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Stretch> {
     rivals.iter().map(home).collect()
 }
 
-/// Lays the shares end to end, and then moves those that are not settled out of the way of those that are.
+/// Large stages divide the whole ring between them, by their bytes. One that is half made will soon be out of the way.
+fn homes_of_large_stages(ring_len: usize, rivals: &[&Request]) -> Map<JobId, Stretch> {
+    let (lasting, ending): (Vec<&Request>, Vec<&Request>) =
+        rivals.iter().filter(|it| it.data.is_large()).partition(|it| it.data.large_made_eighths < Some(4));
+    let parts = at_least_half_the_mean(lasting.iter().map(|it| it.data.stage_bytes.unwrap_or(0) as f64).collect());
+    let (total, mut before) = (parts.iter().sum::<f64>(), 0.0);
+    let end_of = |part: f64| (part / total * ring_len as f64).round() as usize;
+    let width = |part: f64| {
+        let start = end_of(before);
+        before += part;
+        (end_of(before) - start).max(LEAST_NODES)
+    };
+    let homes = lay_homes(ring_len, &lasting, &Vec::from_iter(parts.into_iter().map(width)));
+    let kept = ending.iter().filter_map(|it| Some((it.job, it.data.sinks?)));
+    lasting.iter().map(|it| it.job).zip(homes).chain(kept).collect()
+}
+
 fn homes_among(ring: &[&Member], jobs: &[&Request]) -> Vec<Stretch> {
-    let (quotas, mut end) = (quotas(ring, jobs).unwrap_or_else(|| vec![ring.len(); jobs.len()]), 0);
-    let total = ring.len().max(quotas.iter().sum());
+    lay_homes(ring.len(), jobs, &quotas(ring, jobs).unwrap_or_else(|| vec![ring.len(); jobs.len()]))
+}
+
+/// Lays the shares end to end, and then moves those that are not settled out of the way of those that are.
+fn lay_homes(ring_len: usize, jobs: &[&Request], quotas: &[usize]) -> Vec<Stretch> {
+    let (total, mut end) = (ring_len.max(quotas.iter().sum()), 0);
     let home = |(job, &quota): (&&Request, &usize)| {
-        let laid = Stretch { start: end * ring.len() / total, len: quota };
+        let laid = Stretch { start: end * ring_len / total, len: quota };
         end += quota;
         job.data.sinks.unwrap_or(laid)
     };
-    let (mut homes, mut loads) = (Vec::from_iter(jobs.iter().zip(&quotas).map(home)), vec![0.0; ring.len()]);
+    let (mut homes, mut loads) = (Vec::from_iter(jobs.iter().zip(quotas).map(home)), vec![0.0; ring_len]);
     let add = |loads: &mut [f64], home: Stretch, makers: f64| {
-        home.positions(ring.len()).for_each(|position| loads[position] += makers / home.len as f64)
+        home.positions(ring_len).for_each(|position| loads[position] += makers / home.len as f64)
     };
-    homes.iter().zip(&quotas).for_each(|(&home, &quota)| add(&mut loads, home, quota as f64));
+    homes.iter().zip(quotas).for_each(|(&home, &quota)| add(&mut loads, home, quota as f64));
     for (job, home) in homes.iter_mut().enumerate().filter(|(job, _)| jobs[*job].data.sinks.is_none()) {
         add(&mut loads, *home, -(quotas[job] as f64));
         *home = least_loaded(&loads, *home);
@@ -130,8 +163,8 @@ fn least_loaded(loads: &[f64], stretch: Stretch) -> Stretch {
     best
 }
 
-/// Returns the positions of the nodes on which each job runs its tasks. The jobs with the narrowest homes choose first. Nodes
-/// are shared only if the quotas add up to more than the ring, or a job that keeps to its home would get under half its quota.
+/// Returns the positions of the nodes on which each job runs its tasks. The jobs with the narrowest homes choose first, and
+/// large stages last. Nodes are shared only if the quotas add up to more than the ring.
 fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Stretch], quotas: &[usize]) -> Vec<Vec<usize>> {
     let (mut sets, mut users) = (vec![Vec::new(); homes.len()], vec![0; ring_len]);
     let mut deal = |job: usize, len: usize, up_to: usize, other_users: usize| {
@@ -144,15 +177,13 @@ fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Stretch], quotas: &[u
         }
     };
     let mut order = Vec::from_iter(0..homes.len());
-    order.sort_by_key(|&job| (!jobs[job].data.keeps_to_home, homes[job].len));
-    let (at_home, roaming) = order.split_at(order.partition_point(|&job| jobs[job].data.keeps_to_home));
+    order.sort_by_key(|&job| (jobs[job].data.is_large(), homes[job].len));
     order.iter().for_each(|&job| deal(job, homes[job].len, quotas[job], 0));
     for other_users in 0..=quotas.iter().sum::<usize>().div_ceil(ring_len) {
-        at_home.iter().for_each(|&job| deal(job, homes[job].len, quotas[job] / 2, other_users));
-        roaming.iter().for_each(|&job| deal(job, ring_len, quotas[job], other_users));
+        order.iter().for_each(|&job| deal(job, ring_len, quotas[job], other_users));
     }
-    // What a job could not take at home is left over in other homes.
-    if !at_home.is_empty() {
+    // A job that could use no more nodes leaves some over in other homes.
+    if jobs.iter().any(|job| job.data.most_nodes.is_some()) {
         let with_stages = order.iter().filter(|&&job| jobs[job].data.has_stage);
         with_stages.for_each(|&job| deal(job, homes[job].len, ring_len, 0));
     }
@@ -287,16 +318,45 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn a_job_that_keeps_to_its_home_leaves_the_rest_to_others_and_shares_it_rather_than_starve() {
+    fn a_job_that_can_use_few_nodes_leaves_the_rest_to_others() {
         let mut requests = jobs(&[2000; 3]);
         requests.iter_mut().for_each(|request| request.data.has_stage = true);
         requests[2].job.driver.home = NodeId::new(399, 0);
         for (job, len) in [(0, 20), (1, 24)] {
-            (requests[job].data.keeps_to_home, requests[job].data.sinks) = (true, Some(Stretch { start: 0, len }));
+            (requests[job].data.most_nodes, requests[job].data.sinks) = (Some(len), Some(Stretch { start: 0, len }));
         }
-        let (nodes, sets) = (cluster(400, 1), sets(cluster(400, 1), requests));
-        assert_eq!([0, 1].map(|job| sets[job].len()), [20, 12]);
-        assert!(sets[1].iter().all(|&node| node < nodes[24].member.id) && sets[2].len() >= 399 - 44);
+        let sets = sets(cluster(400, 1), requests);
+        assert_eq!([0, 1].map(|job| sets[job].len()), [20, 24]);
+        assert!(sets[2].len() >= 399 - 44 && sets[2].iter().all(|it| !sets[0].contains(it) && !sets[1].contains(it)));
+    }
+
+    /// One stage of 1 TB and eight of 131 GB, and so many of 8 GB.
+    fn heavy_night(small: usize) -> Vec<Request> {
+        let mut requests = jobs(&vec![2000; 9 + small]);
+        for (nth, Request { job, data, .. }) in requests.iter_mut().enumerate() {
+            let bytes = [1024, 131, 8][usize::from(nth > 0) + usize::from(nth > 8)] * 1_000_000_000;
+            (data.has_stage, data.stage_bytes, data.large_made_eighths) = (true, Some(bytes), (nth < 9).then_some(0));
+            job.driver.home = NodeId::new(nth as u32, 0);
+        }
+        requests
+    }
+
+    #[test]
+    fn large_stages_divide_the_ring_by_their_bytes_whatever_the_small_ones_do() {
+        let homes = |small| Vec::from_iter(shares(cluster(400, 1), heavy_night(small))[..9].iter().map(|it| it.home));
+        assert_eq!([0, 1].map(|job| homes(31)[job].len), [198, 25]);
+        assert_eq!(Set::from_iter(homes(31).iter().flat_map(|home| home.positions(400))).len(), 400);
+        assert!([0, 1, 9].into_iter().all(|small| homes(small) == homes(31)));
+    }
+
+    #[test]
+    fn large_stages_yield_to_small_ones_and_then_make_results_by_what_each_has_left() {
+        let with_small = sizes(cluster(400, 1), heavy_night(31));
+        assert!(with_small[..9].iter().sum::<usize>() < 30 && with_small[9..].iter().all(|&size| size >= 11));
+        let mut requests = heavy_night(0);
+        assert!(sizes(cluster(400, 1), requests.clone())[0].abs_diff(198) <= 2);
+        requests[1..].iter_mut().for_each(|it| it.data.large_made_eighths = Some(3));
+        assert!(sizes(cluster(400, 1), requests)[0] > 220);
     }
 
     #[test]

@@ -23,6 +23,13 @@ use crate::protocol::ring::ring;
 use crate::protocol::time::Time;
 use crate::protocol::timing::DEMAND_LASTS;
 
+/// Temporary: whether large stages share all nodes (b), or have disjoint homes (a).
+pub static TRIAL_B: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
+
+fn is_trial_b() -> bool {
+    TRIAL_B.load(std::sync::atomic::Ordering::Relaxed)
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Sharing {
     notifier: NodeSetNotifier,
@@ -74,7 +81,9 @@ impl Sharing {
                 request.data.stage_bytes =
                     request.data.stage_bytes.into_iter().chain(data.stage_bytes).reduce(u64::saturating_add);
                 request.data.sinks = request.data.sinks.max(data.sinks);
-                request.data.keeps_to_home = false;
+                request.data.most_nodes = None;
+                request.data.large_made_eighths =
+                    request.data.large_made_eighths.into_iter().chain(data.large_made_eighths).min();
                 request.data.has_stage |= data.has_stage;
                 request.data.is_reading &= data.is_reading;
             };

@@ -23,6 +23,7 @@ pub(super) const DECLARE_FROM_TASKS: usize = 16;
 pub(super) const DIVIDE_FROM_NODES: usize = 4;
 /// A demand that is rising is overstated by this factor, so that it takes few declarations to reach any size.
 const HEADROOM: u64 = 4;
+const SAME_SIZE_WITHIN_ONE_IN: u64 = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct ClusterDemand {
@@ -84,7 +85,14 @@ impl ClusterDemand {
     }
 
     /// Sends this process's demand to its node. A demand of no CPUs withdraws the earlier one.
-    fn declare(&mut self, ctx: &mut Context, cpu: u64, data: DataDemand) {
+    fn declare(&mut self, ctx: &mut Context, cpu: u64, mut data: DataDemand) {
+        // Homes are laid out by these sizes, and would shift with every sample.
+        let declared_bytes = self.declared.and_then(|(demand, _)| demand.data.stage_bytes);
+        if let Some((old, new)) = declared_bytes.zip(data.stage_bytes.as_mut())
+            && old.abs_diff(*new) < old / SAME_SIZE_WITHIN_ONE_IN
+        {
+            *new = old;
+        }
         // The sequence number in between is left for the node, which withdraws the demand of an owner that falls silent.
         self.sequence += 2;
         let demand =
@@ -123,7 +131,8 @@ fn has_changed_much(old: DataDemand, new: DataDemand) -> bool {
     };
     has_size_changed
         || new.stored_bytes > 2 * old.stored_bytes
-        || (new.is_reading, new.sinks, new.keeps_to_home) != (old.is_reading, old.sinks, old.keeps_to_home)
+        || (new.is_reading, new.sinks, new.most_nodes) != (old.is_reading, old.sinks, old.most_nodes)
+        || new.is_large() != old.is_large()
 }
 
 /// These methods adopt the node set that the node has worked out.

@@ -291,13 +291,19 @@ impl Placement {
         let stage_bytes = stages().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
         let largest = stages().max_by_key(|it| it.expected_bytes(now));
         let sinks = largest.and_then(Stage::settled_stretch);
+        let large_made_eighths = largest.filter(|it| it.is_large(ctx)).map(Stage::made_eighths);
         let would_link_to_many = |stage: &Stage| {
             ctx.cluster().known_nodes().len() > MOST_SINKS
+                && !stage.is_large(ctx)
                 && self.run_time_if_only_running(stage).is_some_and(|it| stage.is_bound_by_sinks(it))
         };
-        let keeps_to_home = largest.is_some_and(|it| it.has_sinks() && (is_reading || would_link_to_many(it)));
+        let most_nodes = sinks.and_then(|home| match largest {
+            _ if is_reading => Some(home.len),
+            // The sinks would keep up with few more makers than that.
+            stage => stage.is_some_and(would_link_to_many).then_some(home.len * 3 / 2),
+        });
         let (stored_bytes, has_stage) = (objects.stored_bytes(), stages().any(Stage::is_announced));
-        DataDemand { stored_bytes, has_stage, stage_bytes, sinks, keeps_to_home, is_reading }
+        DataDemand { stored_bytes, has_stage, stage_bytes, large_made_eighths, sinks, most_nodes, is_reading }
     }
 
     /// Returns nothing if more tasks are ready than this stage has.

@@ -15,6 +15,8 @@ const LEAST_STRIPE_BYTES: u64 = 96 << 10;
 const AMPLE_STRIPE_BYTES: u64 = 256 << 10;
 /// A link beyond the grid's is not worth making for less of a stage than this.
 const LEAST_LINK_BYTES: u64 = 1 << 20;
+/// A stage of this size keeps ten small machines busy for most of a minute.
+const LARGE_STAGE_BYTES: u64 = 32 << 30;
 /// This is about what a core can encrypt and send in a second, if its machine is small and its network is virtual.
 pub(super) const SENT_BYTES_PER_SECOND: f64 = 100e6;
 
@@ -23,6 +25,11 @@ pub(super) struct StageSize {
     pub tasks: usize,
     pub pieces: u32,
     pub result_bytes: u64,
+}
+
+pub(super) fn is_large(ctx: &Context, stage_bytes: u64) -> bool {
+    // A simulated stage has smaller results, and also fewer.
+    stage_bytes >= ctx.scale().of(ctx.scale().of(LARGE_STAGE_BYTES))
 }
 
 /// Returns no nodes if the stripes should go through the grid.
@@ -35,13 +42,20 @@ pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> (St
             (ring.len(), Stretch { start, len: ring.len() })
         }
     };
+    let is_large = is_large(ctx, size.result_bytes.saturating_mul(size.tasks as u64));
     let size = StageSize { result_bytes: ctx.scale().weigh(size.result_bytes), ..size };
-    let len = width(size, makers, share.len, ring.len());
+    let len = if is_large && fills(size, share.len) { share.len } else { width(size, makers, share.len, ring.len()) };
     // A driver that feeds so many nodes keeps its own machine busy enough.
     let is_spared =
         |node: &NodeId| set.spares(*node) || (len > ONE_ROW_UP_TO && ctx.is_driver() && *node == ctx.node().id);
     let stretch = Stretch { len, ..share };
     (stretch, stretch.of(&ring).map(|member| member.id).filter(|node| !is_spared(node)).collect())
+}
+
+/// Whether the stripes and the links of so many sinks would have at least half of the bytes that make them worthwhile.
+fn fills(StageSize { tasks, pieces, result_bytes }: StageSize, sinks: usize) -> bool {
+    let by_links = (result_bytes.saturating_mul(tasks as u64) / LEAST_LINK_BYTES).isqrt();
+    2 * by_links.min(result_bytes / LEAST_STRIPE_BYTES).min(pieces.into()) >= sinks as u64
 }
 
 fn width(StageSize { tasks, pieces, result_bytes }: StageSize, makers: usize, share: usize, all: usize) -> usize {

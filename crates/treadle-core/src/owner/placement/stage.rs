@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::balance::{Sink, balance};
 use super::laggards::Laggards;
-use super::sinks::{SENT_BYTES_PER_SECOND, StageSize, choose_sinks};
+use super::sinks::{SENT_BYTES_PER_SECOND, StageSize, choose_sinks, is_large};
 use super::stage_sizes::StageSizes;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
@@ -21,7 +21,10 @@ use crate::protocol::resources::UNIT;
 use crate::protocol::ring::{Stretch, ring};
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, WAIT_FOR_MORE_SHAPES};
+use crate::protocol::timing::{
+    ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, LONGEST_PAUSE_IN_A_STAGE, STRIPE_IS_LATE_AFTER,
+    WAIT_FOR_MORE_SHAPES,
+};
 use crate::{Map, Set};
 
 /// Fewer tasks than this are not worth a round trip to their owner.
@@ -60,6 +63,7 @@ pub(super) struct Stage {
     sizes: StageSizes,
     laggards: Laggards,
     first_shape_at: Option<Time>,
+    last_report: Option<(NodeId, Time)>,
     /// The nodes that should take stripes, and the map over all of them, whether they take stripes just now or not.
     sinks: Vec<NodeId>,
     map: Striping,
@@ -140,10 +144,12 @@ impl Stage {
     }
 
     /// Returns whether the laggards have been found afresh.
-    pub fn add_result(&mut self, now: Time, shape: &ResultShape, late: &LateTakers) -> bool {
+    pub fn add_result(&mut self, now: Time, maker: NodeId, shape: &ResultShape, late: &LateTakers) -> bool {
         self.first_shape_at.get_or_insert(now);
         self.sizes.add(shape);
-        self.laggards.add(now, late)
+        // Results that were saved together had their stripes in the same batches, and so have only one thing to tell.
+        let is_repeat = |(last_maker, at)| last_maker == maker && now - at < STRIPE_IS_LATE_AFTER;
+        !self.last_report.replace((maker, now)).is_some_and(is_repeat) && self.laggards.add(now, late)
     }
 
     pub fn laggards(&self) -> Option<&Laggards> {
@@ -199,7 +205,9 @@ impl Stage {
 
     /// The first results come while tasks are still being submitted. Most shuffles have as many writers as readers.
     fn expected_tasks(&self, now: Time) -> usize {
-        let at_least = if now - self.grown_at < WAIT_FOR_MORE_SHAPES { self.pieces as usize } else { 0 };
+        // A driver that has been submitting for long is short of CPU time, and makes longer pauses.
+        let pause = (self.grown_at - self.announced_at).clamp(WAIT_FOR_MORE_SHAPES, LONGEST_PAUSE_IN_A_STAGE);
+        let at_least = if now - self.grown_at < pause { self.pieces as usize } else { 0 };
         at_least.max(self.finished + self.unfinished.len())
     }
 
@@ -208,12 +216,16 @@ impl Stage {
         Some(self.sizes.mean_result_bytes()?.saturating_mul(self.expected_tasks(now) as u64))
     }
 
-    pub fn settled_stretch(&self) -> Option<Stretch> {
-        self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
+    pub fn is_large(&self, ctx: &Context) -> bool {
+        self.expected_bytes(ctx.now()).is_some_and(|bytes| is_large(ctx, bytes))
     }
 
-    pub fn has_sinks(&self) -> bool {
-        !self.sinks.is_empty()
+    pub fn made_eighths(&self) -> u8 {
+        (8 * self.finished / (self.finished + self.unfinished.len()).max(1)) as u8
+    }
+
+    pub fn settled_stretch(&self) -> Option<Stretch> {
+        self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
     }
 
     /// Whether the sinks would set the pace, and not the makers, if a task takes this long to run.
@@ -333,7 +345,9 @@ impl Stage {
         let least_to_grow =
             if cluster_size > self.cluster_size { present.len() + 1 } else { present.len() * WORTH_GROWING_BY };
         let (kept, new): (Vec<NodeId>, Vec<NodeId>) = wanted.iter().partition(|node| present.contains(node));
-        if is_early && 8 * kept.len() < 7 * wanted.len().max(present.len()) {
+        // A node that two large stages share has twice the others' work, so their homes must meet exactly.
+        let kept_eighths_to_stay = if self.is_large(ctx) { 8 } else { 7 };
+        if is_early && 8 * kept.len() < kept_eighths_to_stay * wanted.len().max(present.len()) {
             // Keeping a few indices where they are would cut every later result into many more stripes.
             if 2 * kept.len() < wanted.len().max(present.len()) {
                 self.map = Striping::default();
@@ -446,6 +460,7 @@ mod tests {
         for serial in 0..25 {
             stage.add_result(
                 ctx.now(),
+                sample_node(1),
                 &ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() },
                 &LateTakers::default(),
             );
@@ -523,7 +538,7 @@ mod tests {
         (0..50).for_each(|_| stage.add_adopted(ctx.now(), &earlier));
         stage.before_sending(&mut ctx, 0, sample_node(1));
         let shape = ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() };
-        stage.add_result(ctx.now(), &shape, &LateTakers::default());
+        stage.add_result(ctx.now(), sample_node(1), &shape, &LateTakers::default());
         assert!(stage.plan_if_due(&mut ctx, &NodeSet::All));
         assert_eq!(stage.plan, StagePlan::Direct(earlier));
     }

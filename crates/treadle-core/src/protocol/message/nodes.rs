@@ -71,6 +71,8 @@ pub enum NodeToNode {
         needs_room: bool,
         /// The replica should not be kept by a node that is exposed to work which may bring it down.
         seeks_refuge: bool,
+        /// Further pushes of the same batch follow, and the answers should wait for the last, to share a packet.
+        is_amid_batch: bool,
         body: PushBody,
         origin: PushOrigin,
     },

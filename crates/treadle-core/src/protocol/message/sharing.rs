@@ -28,12 +28,21 @@ pub struct DataDemand {
     pub has_stage: bool,
     /// The expected size of all the results of the owner's present stages, if it knows of any stage's sizes.
     pub stage_bytes: Option<u64>,
+    /// If those stages are *large*, how many eighths of the largest one have been made. A large stage would not end within
+    /// seconds even if it went first, so it is placed for the sake of throughput.
+    pub large_made_eighths: Option<u8>,
     /// Where the largest of those stages puts its stripes, once that is settled.
     pub sinks: Option<Stretch>,
-    /// The owner's tasks should run only where its stripes go. Other nodes would add more links than speed.
-    pub keeps_to_home: bool,
+    /// More nodes than this would add links, and no speed.
+    pub most_nodes: Option<usize>,
     /// The owner has sent a stage's last tasks, and any that are queued go to where its data is. So it has no use for a set of its own.
     pub is_reading: bool,
+}
+
+impl DataDemand {
+    pub fn is_large(&self) -> bool {
+        self.large_made_eighths.is_some()
+    }
 }
 
 /// The nodes that a job is to work on.
