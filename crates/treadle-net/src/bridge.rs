@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -97,12 +97,12 @@ async fn dial(
 ) -> Result<(TlsStream<TcpStream>, Welcome)> {
     let timed_out = |_| socket::unreachable(address, io::ErrorKind::TimedOut.into());
     let addresses = tokio::time::timeout(timeout, socket::resolve(address)).await.map_err(timed_out)??;
-    let (connector, is_hello_spent) = (&tls::connector(), &AtomicBool::new(false));
+    let (config, is_hello_spent) = (&Arc::new(tls::client_config()), &AtomicBool::new(false));
     let call = |one| async move {
         let socket = socket::dial(address, one, timeout.min(CONNECT_LIMIT)).await?;
         let began = Instant::now();
         let (mut stream, binding) =
-            tokio::time::timeout(timeout, start_tls(connector, socket)).await.map_err(timed_out)??;
+            tokio::time::timeout(timeout, start_tls(config.clone(), socket)).await.map_err(timed_out)??;
         if is_hello_spent.swap(hello.is_a_move(), Ordering::Relaxed) {
             return Err(Error::Closed);
         }

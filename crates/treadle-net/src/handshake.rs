@@ -13,6 +13,7 @@ use treadle_core::protocol::wire;
 
 use crate::error::{Error, Result};
 use crate::key::{ClusterKey, Proof, Purpose};
+use crate::link::LinkEnd;
 use crate::version::Version;
 
 /// The identity of the side that dialled.
@@ -24,6 +25,10 @@ pub enum Hello {
         member: Member,
         connection: Connection,
         to: Option<NodeId>,
+    },
+    /// A further connection of another node's link to this one.
+    Strand {
+        of: LinkEnd,
     },
     /// A driver. One that was attached before sends its id and the number of its earlier attachments.
     Driver {

@@ -34,7 +34,7 @@ pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_uni
 pub use error::{Error, Result};
 pub use handshake::{Hello, Welcome};
 pub use key::ClusterKey;
-pub use link::{AuthenticatedCaller, Connector, Link, ProgressMeter};
+pub use link::{AuthenticatedCaller, Connector, Link, LinkEnd, ProgressMeter, Trunk};
 pub use machine::Machine;
 pub use socket::{listen, nodes_behind};
 pub use spin::Spin;

@@ -49,29 +49,29 @@ fn tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 /// Kernels before Linux 6.15 refuse this option. There a stalled link waits out its backoff, or is closed and redialled.
 pub(crate) fn limit_retransmission_backoff(socket: impl AsFd, longest: Duration) {
     const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let limit = longest.as_millis() as libc::c_int;
-    let length = size_of_val(&limit) as libc::socklen_t;
-    // SAFETY: the kernel reads `length` bytes, which is the one integer that this option takes.
-    unsafe {
-        libc::setsockopt(
-            socket.as_fd().as_raw_fd(),
-            libc::IPPROTO_TCP,
-            TCP_RTO_MAX_MS,
-            (&raw const limit).cast(),
-            length,
-        )
-    };
+    set_tcp_option(socket, TCP_RTO_MAX_MS, longest.as_millis() as usize);
+}
+
+/// Sets one of the options that rustix lacks, if the kernel has it.
+fn set_tcp_option(socket: impl AsFd, option: libc::c_int, value: usize) {
+    let (descriptor, value) = (socket.as_fd().as_raw_fd(), value as libc::c_int);
+    let length = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the kernel reads `length` bytes, which is the one integer that these options take.
+    unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, option, (&raw const value).cast(), length) };
+}
+
+/// Narrows the receive window to twice this size, or with `None` widens it again. A window that the kernel tunes is left alone.
+pub(crate) fn set_receive_window(socket: impl AsFd, half_bytes: Option<usize>) {
+    if *LARGEST_BUFFER_ALLOWED >= BUFFER_BYTES {
+        let _ = sockopt::set_socket_recv_buffer_size(&socket, half_bytes.unwrap_or(BUFFER_BYTES));
+        set_tcp_option(socket, libc::TCP_WINDOW_CLAMP, 2 * half_bytes.unwrap_or(BUFFER_BYTES));
+    }
 }
 
 /// Keeps the kernel from queueing more than this behind the bytes that it has sent, so that the sender can still put a short frame
 /// first. The bytes in flight are not limited.
 pub(crate) fn limit_unsent(socket: impl AsFd, bytes: usize) {
-    let (descriptor, limit) = (socket.as_fd().as_raw_fd(), bytes as libc::c_int);
-    let length = size_of_val(&limit) as libc::socklen_t;
-    // SAFETY: the kernel reads `length` bytes, which is the one integer that this option takes.
-    unsafe {
-        libc::setsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, (&raw const limit).cast(), length)
-    };
+    set_tcp_option(socket, libc::TCP_NOTSENT_LOWAT, bytes);
 }
 
 /// Limits the bytes that are in flight too. A path that suddenly slows down loses nearly all of those, and no later frame arrives

@@ -35,4 +35,4 @@ pub mod timing;
 pub mod wire;
 
 /// Raise this whenever the encoding of a message changes. The handshake refuses a peer that has another version.
-pub const PROTOCOL_VERSION: u32 = 24;
+pub const PROTOCOL_VERSION: u32 = 25;

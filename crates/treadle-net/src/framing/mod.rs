@@ -5,15 +5,18 @@
 //! attachment  kind: u8, length: u56, offset: u64, and then its bytes, unless they are in shared memory or cached
 //! fragment    marker: 5 bytes, lane: u8, length: u16, and then the next bytes of that lane's own stream of frames
 //! notice      marker: 8 bytes, kind: u32, deposit: u32, length: u64, offset: u64
+//! parcel      marker: 8 bytes, attachment: u64, its length: u64, is shareable: u1, index: u63, and then that part of it
 //! ```
 //!
-//! Fragments and notices lie between frames. Fragments let one connection carry long frames without making short ones wait.
-//! Notices are about deposits, which carry long attachments over a Unix socket.
+//! Fragments, notices and parcels lie between frames. Fragments let one connection carry long frames without making short ones wait.
+//! Notices are about deposits, which carry long attachments over a Unix socket. Parcels spread them over several
+//! TCP connections.
 //!
 //! On a Unix socket the stream may begin with a marker, which carries the descriptor of the sender's arena.
 
 mod dedup_cache;
 mod deposit;
+mod parcels;
 mod reader;
 mod unix;
 mod writer;
@@ -23,6 +26,7 @@ use std::time::Duration;
 
 pub use deposit::DepositId;
 pub(crate) use deposit::Deposits;
+pub(crate) use parcels::{Assemblies, PARCEL_BYTES, Parcel};
 pub use reader::FrameReader;
 pub use writer::FrameWriter;
 
@@ -31,6 +35,7 @@ use crate::error::{Error, Result};
 const PREFIX_BYTES: usize = 8;
 const ARENA_MARKER: [u8; PREFIX_BYTES] = *b"\0\0\0\0htch";
 const NOTICE_MARKER: [u8; PREFIX_BYTES] = *b"\0\0\0\0note";
+const PARCEL_MARKER: [u8; PREFIX_BYTES] = *b"\0\0\0\0prcl";
 const FRAGMENT_MARKER: [u8; 5] = *b"\0\0\0\0f";
 /// On a link of 1 Mbit/s, a fragment takes a quarter of a second.
 pub(crate) const FRAGMENT_BYTES: usize = 32 << 10;
@@ -45,7 +50,6 @@ const LONGEST_ATTACHMENT: u64 = 1 << 38;
 const MOST_DESCRIPTORS: usize = 64;
 /// A sender that is not reading gets no receipts, so a writer that has no room for a step also looks again this often.
 pub(crate) const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(20);
-const SCRATCH_BYTES: usize = 256 << 10;
 
 /// How much of the bytes that were waiting in a socket one read took.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,10 +70,15 @@ pub(crate) enum WithoutDescriptors {
     MapAside,
 }
 
-/// Lends a buffer to read into. The buffer belongs to the thread, so an idle link holds none.
-pub(crate) fn with_scratch<R>(read: impl FnOnce(&mut [u8]) -> R) -> R {
-    thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; SCRATCH_BYTES]));
-    SCRATCH.with_borrow_mut(|scratch| read(scratch))
+/// Lends a buffer. The buffer belongs to the thread, so an idle link holds none.
+pub(crate) fn with_scratch<R>(len: usize, work: impl FnOnce(&mut [u8]) -> R) -> R {
+    thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::default());
+    SCRATCH.with_borrow_mut(|scratch| {
+        if scratch.len() < len {
+            *scratch = vec![0; len];
+        }
+        work(&mut scratch[..len])
+    })
 }
 
 /// The header that precedes each attachment.
@@ -95,6 +104,8 @@ enum Kind {
     Repeat { index: usize },
     /// The bytes were deposited ahead of the frame.
     Deposit(DepositId),
+    /// The bytes travel in the [`parcels`] that have this id.
+    Parcelled { id: u64, is_shareable: bool },
 }
 
 impl AttachmentHeader {
@@ -106,6 +117,7 @@ impl AttachmentHeader {
             Kind::Block { offset } => (3, offset),
             Kind::Repeat { index } => (4, index as u64),
             Kind::Deposit(DepositId(id)) => (5, id.into()),
+            Kind::Parcelled { id, is_shareable } => (6 + u8::from(is_shareable), id),
         };
         let kind = if self.is_cached { kind | CACHE_FLAG } else { kind };
         (u128::from(offset) << 64 | (self.len as u128) << 8 | u128::from(kind)).to_le_bytes()
@@ -120,6 +132,7 @@ impl AttachmentHeader {
             3 => Kind::Block { offset: (bits >> 64) as u64 },
             4 => Kind::Repeat { index: (bits >> 64) as usize },
             5 => Kind::Deposit(DepositId((bits >> 64) as u32)),
+            kind @ (6 | 7) => Kind::Parcelled { id: (bits >> 64) as u64, is_shareable: kind == 7 },
             _ => return Err(Error::BadFrame("an attachment is of no known kind")),
         };
         match bits as u64 >> 8 {

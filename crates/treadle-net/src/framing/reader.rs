@@ -14,15 +14,17 @@ use treadle_core::protocol::wire;
 
 use super::dedup_cache::DedupCache;
 use super::deposit::{Deposits, NOTICE_BYTES, Notice};
+use super::parcels::{Assemblies, Consignment, LABEL_BYTES};
 use super::{
     ARENA_MARKER, AttachmentHeader, FRAGMENT_MARKER, FrameWriter, HEADER_BYTES, Kind, LANES, LONGEST_HEAD,
-    MOST_ATTACHMENTS, MOST_DESCRIPTORS, NOTICE_MARKER, PREFIX_BYTES,
+    MOST_ATTACHMENTS, MOST_DESCRIPTORS, NOTICE_MARKER, PARCEL_MARKER, PREFIX_BYTES,
 };
 use crate::error::{Error, Result};
-use crate::memory::{self, Buffer, PeerArena};
+use crate::memory::{self, Buffer, Part, PeerArena};
 
 /// An attachment's pages are requested from the kernel in steps of this size, as its bytes arrive.
 const PREPARE_BYTES: usize = 1 << 20;
+const UNEXPECTED_PARCEL: Error = Error::BadFrame("this link takes no parcels");
 
 #[derive(Debug, Default)]
 pub struct FrameReader {
@@ -36,9 +38,14 @@ pub struct FrameReader {
     expecting: Expecting,
     /// The first bytes of a prefix, head or attachment header whose remaining bytes have not arrived.
     partial: Vec<u8>,
-    head: Vec<u8>,
-    attachments: Vec<Bytes>,
+    frame: UndecodedFrame,
     attachments_due: usize,
+    /// This is `None` on a link that takes no parcels.
+    assemblies: Option<Arc<Assemblies>>,
+    /// A frame that waits for parcels, and all the frames that came after it.
+    held: VecDeque<UndecodedFrame>,
+    /// Whether a parcel has made its attachment whole.
+    has_completed: bool,
     files: VecDeque<ReceivedFile>,
     dedup_cache: DedupCache,
     caches_next: bool,
@@ -46,6 +53,14 @@ pub struct FrameReader {
     lanes: Vec<FrameReader>,
     /// Whether this is the reader of one lane, in which no fragment can lie.
     is_lane: bool,
+}
+
+#[derive(Debug, Default)]
+struct UndecodedFrame {
+    head: Vec<u8>,
+    attachments: Vec<Bytes>,
+    /// The attachments that are still empty because they come in parcels, each with its position.
+    awaited: Vec<(usize, Consignment)>,
 }
 
 /// A memory file whose descriptor has come over the link.
@@ -88,6 +103,12 @@ enum Expecting {
         prepared: usize,
     },
     Notice,
+    Label,
+    Parcel {
+        id: u64,
+        part: Part,
+        filled: usize,
+    },
 }
 
 impl FrameReader {
@@ -114,30 +135,64 @@ impl FrameReader {
         mem::take(&mut self.has_receipt)
     }
 
+    /// Lets parcels come. The readers of all of a link's connections share their assemblies.
+    pub(crate) fn accept_parcels(&mut self, assemblies: Arc<Assemblies>) {
+        self.assemblies = Some(assemblies);
+    }
+
+    pub(crate) fn take_has_completed(&mut self) -> bool {
+        mem::take(&mut self.has_completed)
+    }
+
+    /// Appends the frames that no longer wait for any parcel.
+    pub(crate) fn release<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<()> {
+        while let Some(frame) = self.held.front_mut() {
+            while let Some(&(position, consignment)) = frame.awaited.last() {
+                let assemblies = self.assemblies.as_ref().ok_or(UNEXPECTED_PARCEL)?;
+                let Some(whole) = assemblies.take_if_whole(consignment)? else { return Ok(()) };
+                frame.attachments[position] = whole;
+                frame.awaited.pop();
+            }
+            frames.push(wire::decode(&frame.head, mem::take(&mut frame.attachments))?);
+            self.held.pop_front();
+        }
+        Ok(())
+    }
+
     pub fn is_mid_frame(&self) -> bool {
         !self.partial.is_empty()
+            || !self.held.is_empty()
             || self.deposits.is_any_filling()
             || !matches!(self.expecting, Expecting::Prefix)
             || self.lanes.iter().any(Self::is_mid_frame)
     }
 
     /// Returns the memory for the next bytes if they belong to an attachment, and an empty slice otherwise. The caller
-    /// reads straight into that memory, and then calls [`Self::filled`].
-    pub fn destination(&mut self) -> &mut [u8] {
-        let Expecting::Body { buffer, filled, prepared } = &mut self.expecting else { return &mut [] };
-        if filled == prepared {
-            *prepared = buffer.len().min(*filled + PREPARE_BYTES);
-            buffer.prepare(*filled..*prepared);
+    /// reads straight into that memory, and then calls [`Self::filled`]. It has at least `wanted` bytes if the attachment
+    /// lacks that many.
+    pub fn destination(&mut self, wanted: usize) -> &mut [u8] {
+        let (buffer, filled, prepared) = match &mut self.expecting {
+            Expecting::Body { buffer, filled, prepared } => (buffer, filled, prepared),
+            Expecting::Parcel { part, filled, .. } => return &mut part[*filled..],
+            _ => return &mut [],
+        };
+        if *prepared < buffer.len().min(*filled + wanted) {
+            let from = mem::replace(prepared, buffer.len().min(*prepared + PREPARE_BYTES));
+            buffer.prepare(from..*prepared);
         }
         &mut buffer[*filled..*prepared]
     }
 
     pub fn filled<T: DeserializeOwned>(&mut self, count: usize, frames: &mut Vec<T>) -> Result<()> {
-        if let Expecting::Body { filled, .. } = &mut self.expecting {
+        if let Expecting::Body { filled, .. } | Expecting::Parcel { filled, .. } = &mut self.expecting {
             *filled += count;
         }
         match mem::take(&mut self.expecting) {
             Expecting::Body { buffer, filled, .. } if filled == buffer.len() => self.attached(buffer.freeze(), frames),
+            Expecting::Parcel { id, part, filled } if filled == part.len() => {
+                self.has_completed |= self.assemblies.as_ref().ok_or(UNEXPECTED_PARCEL)?.on_filled(id, part);
+                self.release(frames)
+            }
             unfinished => {
                 self.expecting = unfinished;
                 Ok(())
@@ -158,8 +213,9 @@ impl FrameReader {
                 Expecting::Head(len) => len,
                 Expecting::Notice => NOTICE_BYTES,
                 Expecting::AttachmentHeader => HEADER_BYTES,
-                Expecting::Body { .. } => {
-                    let count = std::io::Read::read(&mut bytes, self.destination())?;
+                Expecting::Label => LABEL_BYTES,
+                Expecting::Body { .. } | Expecting::Parcel { .. } => {
+                    let count = std::io::Read::read(&mut bytes, self.destination(1))?;
                     self.filled(count, frames)?;
                     continue;
                 }
@@ -204,12 +260,24 @@ impl FrameReader {
             }
             Expecting::Prefix if bytes == NOTICE_MARKER && !self.is_lane => self.expecting = Expecting::Notice,
             Expecting::Notice => return self.on_notice(Notice::parse(bytes)?),
+            Expecting::Prefix if bytes == PARCEL_MARKER => self.expecting = Expecting::Label,
+            Expecting::Label => {
+                let (consignment, index) = Consignment::parse(bytes)?;
+                let mut part = self.assemblies.as_ref().ok_or(UNEXPECTED_PARCEL)?.place_of(consignment, index)?;
+                part.prepare();
+                self.expecting = Expecting::Parcel { id: consignment.id, part, filled: 0 };
+            }
             Expecting::Prefix if bytes.starts_with(&FRAGMENT_MARKER) => return self.begin_fragment(bytes),
             Expecting::Prefix => return self.begin_frame(bytes),
-            Expecting::Head(_) if self.attachments_due == 0 => frames.push(wire::decode(bytes, Vec::new())?),
-            Expecting::Head(_) => (self.head, self.expecting) = (bytes.to_vec(), Expecting::AttachmentHeader),
+            Expecting::Head(_) if self.attachments_due == 0 && self.held.is_empty() => {
+                frames.push(wire::decode(bytes, Vec::new())?)
+            }
+            Expecting::Head(_) => {
+                self.frame.head = bytes.to_vec();
+                return self.go_on_with_frame(frames);
+            }
             Expecting::AttachmentHeader => return self.begin_attachment(AttachmentHeader::parse(bytes)?, frames),
-            Expecting::Body { .. } | Expecting::Fragment { .. } => {
+            Expecting::Body { .. } | Expecting::Parcel { .. } | Expecting::Fragment { .. } => {
                 unreachable!("bodies go straight to their destination")
             }
         }
@@ -271,6 +339,12 @@ impl FrameReader {
                 let whole = self.deposits.whole(id).filter(|whole| whole.len() == header.len);
                 return self.attached(whole.ok_or(Error::BadFrame("a deposit has not been made"))?, frames);
             }
+            Kind::Parcelled { .. } if header.is_cached => return Err(Error::BadFrame("parcels cannot be cached")),
+            Kind::Parcelled { id, is_shareable } => {
+                let consignment = Consignment { id, len: header.len, is_shareable };
+                self.frame.awaited.push((self.frame.attachments.len(), consignment));
+                return self.attached(Bytes::new(), frames);
+            }
             Kind::Repeat { index } => {
                 let cached = self.dedup_cache.at(index).filter(|cached| cached.len() == header.len);
                 return self
@@ -285,13 +359,17 @@ impl FrameReader {
         if self.caches_next {
             self.dedup_cache.add(&attachment);
         }
-        self.attachments.push(attachment);
-        if self.attachments.len() < self.attachments_due {
+        self.frame.attachments.push(attachment);
+        self.go_on_with_frame(frames)
+    }
+
+    fn go_on_with_frame<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<()> {
+        if self.frame.attachments.len() < self.attachments_due {
             self.expecting = Expecting::AttachmentHeader;
-        } else {
-            frames.push(wire::decode(&mem::take(&mut self.head), mem::take(&mut self.attachments))?);
+            return Ok(());
         }
-        Ok(())
+        self.held.push_back(mem::take(&mut self.frame));
+        self.release(frames)
     }
 }
 

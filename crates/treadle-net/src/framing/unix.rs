@@ -18,6 +18,7 @@ use super::{ARENA_MARKER, FrameReader, FrameWriter, MOST_DESCRIPTORS, Received, 
 use crate::error::{Error, Result};
 use crate::memory::{self, SharedArena};
 
+const SCRATCH_BYTES: usize = 64 << 10;
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS));
 
 impl FrameWriter {
@@ -150,12 +151,12 @@ impl FrameReader {
             let unread = std::mem::take(&mut self.unread);
             return self.feed(&unread, frames).map(|()| Received::Part);
         }
-        with_scratch(|scratch| {
-            let destination = self.destination();
+        with_scratch(SCRATCH_BYTES, |scratch| {
+            let destination = self.destination(1);
             let direct = destination.len();
             // An attachment is likely to be followed by another, which should be read into its own buffer and not into
             // the scratch space.
-            let spare = if direct == 0 { scratch.len() / 4 } else { 4096 };
+            let spare = if direct == 0 { scratch.len() } else { 4096 };
             let mut slices = [IoSliceMut::new(destination), IoSliceMut::new(&mut scratch[..spare])];
             // A plain read loses the descriptors that the process has no room for, and a peek does not.
             let peeks = without_descriptors != WithoutDescriptors::Fail;

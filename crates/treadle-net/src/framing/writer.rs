@@ -13,6 +13,7 @@ use treadle_core::protocol::wire::{self, Attachment, SHARE_FROM_BYTES};
 
 use super::dedup_cache::DedupCache;
 use super::deposit::{DepositId, Notice, StandIns};
+use super::parcels::{Consignment, PARCEL_FROM_BYTES, Parcel};
 use super::{AttachmentHeader, FRAGMENT_BYTES, FRAGMENT_MARKER, HEADER_BYTES, Kind, LANES, MOST_DESCRIPTORS};
 use crate::memory::{self, Buffer, FileLocation, SMALLEST_BLOCK, SharedArena};
 
@@ -41,6 +42,9 @@ pub struct FrameWriter {
     stand_ins: StandIns,
     /// The deposit at the front of the queue found no room at the last try, and a receipt has been asked for.
     awaits_room: bool,
+    /// This is `None` unless long attachments are cut into parcels. The link takes those, and decides where they go.
+    pub(crate) parcels: Option<Vec<Parcel>>,
+    last_consignment: u64,
     /// The link's reader sets this.
     pub(super) owes_receipt: Arc<AtomicBool>,
 }
@@ -135,6 +139,10 @@ impl FrameWriter {
         self.append(head.into());
         for carriage in carriages {
             match carriage {
+                Carriage::Inline(
+                    header @ AttachmentHeader { len: PARCEL_FROM_BYTES.., is_cached: false, .. },
+                    attachment,
+                ) if self.parcels.is_some() => self.consign(header, attachment),
                 Carriage::Inline(header, attachment) => {
                     self.copy(&header.to_bytes());
                     attachment.into_iter().for_each(|bytes| self.append(bytes));
@@ -147,6 +155,18 @@ impl FrameWriter {
             }
         }
         deposits.into_iter().for_each(|id| self.copy(&Notice::Forget(id).to_bytes()));
+    }
+
+    fn consign(&mut self, header: AttachmentHeader, attachment: Attachment) {
+        self.last_consignment += 1;
+        let (id, is_shareable) = (self.last_consignment, matches!(header.kind, Kind::Shareable));
+        Consignment { id, len: header.len, is_shareable }.cut(attachment, self.parcels.get_or_insert_default());
+        self.copy(&AttachmentHeader { kind: Kind::Parcelled { id, is_shareable }, ..header }.to_bytes());
+    }
+
+    pub(crate) fn queue_parcel(&mut self, parcel: Parcel) {
+        self.copy(&parcel.label);
+        parcel.slices.into_iter().for_each(|bytes| self.append(bytes));
     }
 
     /// Chooses an attachment's carriage. If that is a new deposit, it is queued and added to `deposits`.

@@ -2,24 +2,27 @@
 //! callers must add one.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::{fmt, io};
 
 use rustix::process::Pid;
+use rustls::{ClientConfig, ServerConfig};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use treadle_core::protocol::timing::CONNECT_LIMIT;
 
 use super::{Encrypted, Link, LinkSocket};
 use crate::error::{Error, Result};
-use crate::handshake::{self, Binding, Hello, UNBOUND, Welcome};
+use crate::handshake::{self, Binding, Duplex, Hello, UNBOUND, Welcome};
 use crate::key::ClusterKey;
-use crate::{socket, tls};
+use crate::socket;
+use crate::tls::{self, Secrets, WholeRecords};
 
 /// The key and the TLS configurations that a daemon needs in order to make links.
 pub struct Connector {
     key: ClusterKey,
-    acceptor: TlsAcceptor,
-    connector: TlsConnector,
+    server: ServerConfig,
+    client: ClientConfig,
 }
 
 /// A caller that has proved that it has the cluster key, and is waiting for its [`Welcome`].
@@ -34,12 +37,12 @@ pub struct AuthenticatedCaller {
 #[derive(Debug)]
 enum Stream {
     Unix(UnixStream),
-    Tls(Box<server::TlsStream<TcpStream>>),
+    Tls(Box<server::TlsStream<WholeRecords>>, Arc<Secrets>),
 }
 
 impl Connector {
     pub fn new(key: ClusterKey) -> Self {
-        Self { key, acceptor: tls::acceptor(), connector: tls::connector() }
+        Self { key, server: tls::server_config(), client: tls::client_config() }
     }
 
     pub async fn dial(&self, address: &str, hello: &Hello) -> Result<(Link, Welcome)> {
@@ -48,18 +51,20 @@ impl Connector {
     }
 
     async fn call(&self, name: &str, address: SocketAddr, hello: &Hello) -> Result<(Link, Welcome)> {
-        let socket = socket::dial(name, address, CONNECT_LIMIT).await?;
-        let (mut stream, binding) = start_tls(&self.connector, socket).await?;
+        let (socket, secrets) = (WholeRecords::new(socket::dial(name, address, CONNECT_LIMIT).await?), Secrets::new());
+        let (mut stream, binding) = start_tls(secrets.of_client(&self.client), socket).await?;
         let welcome = handshake::call(&mut stream, &self.key, &binding, hello).await?;
         let (socket, session) = stream.into_inner();
-        Ok((Link::new(LinkSocket::Tls(Encrypted::new(socket, session.into()))), welcome))
+        Ok((Link::new(LinkSocket::Tls(Encrypted::new(socket, session, &secrets)?)), welcome))
     }
 
     pub async fn answer_tcp(&self, socket: TcpStream) -> Result<AuthenticatedCaller> {
-        let mut stream = self.acceptor.accept(socket).await.map_err(tls_failure)?;
+        let secrets = Secrets::new();
+        let acceptor = TlsAcceptor::from(secrets.of_server(&self.server));
+        let mut stream = acceptor.accept(WholeRecords::new(socket)).await.map_err(tls_failure)?;
         let binding = tls::binding(stream.get_ref().1)?;
         let hello = handshake::answer(&mut stream, &self.key, &binding).await?;
-        Ok(AuthenticatedCaller { hello, pid: None, stream: Stream::Tls(Box::new(stream)) })
+        Ok(AuthenticatedCaller { hello, pid: None, stream: Stream::Tls(Box::new(stream), secrets) })
     }
 
     pub async fn answer_unix(&self, mut socket: UnixStream) -> Result<AuthenticatedCaller> {
@@ -76,20 +81,20 @@ impl AuthenticatedCaller {
                 handshake::send_identity(&mut socket, welcome).await?;
                 Ok(Link::new(LinkSocket::Unix(socket)))
             }
-            Stream::Tls(mut stream) => {
+            Stream::Tls(mut stream, secrets) => {
                 handshake::send_identity(&mut *stream, welcome).await?;
                 let (socket, session) = stream.into_inner();
-                Ok(Link::new(LinkSocket::Tls(Encrypted::new(socket, session.into()))))
+                Ok(Link::new(LinkSocket::Tls(Encrypted::new(socket, session, &secrets)?)))
             }
         }
     }
 }
 
-pub(crate) async fn start_tls(
-    connector: &TlsConnector,
-    socket: TcpStream,
-) -> Result<(client::TlsStream<TcpStream>, Binding)> {
-    let stream = connector.connect(tls::server_name(), socket).await.map_err(tls_failure)?;
+pub(crate) async fn start_tls<S: Duplex>(
+    config: Arc<ClientConfig>,
+    socket: S,
+) -> Result<(client::TlsStream<S>, Binding)> {
+    let stream = TlsConnector::from(config).connect(tls::server_name(), socket).await.map_err(tls_failure)?;
     let binding = tls::binding(stream.get_ref().1)?;
     Ok((stream, binding))
 }

@@ -2,12 +2,15 @@
 
 mod connector;
 mod encrypted;
+mod pacing;
 mod progress;
+pub(crate) mod records;
+mod strands;
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::pin::Pin;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -24,8 +27,10 @@ pub(crate) use connector::start_tls;
 pub use connector::{AuthenticatedCaller, Connector};
 pub(crate) use progress::DriverLinkMeter;
 pub use progress::ProgressMeter;
+pub use strands::{LinkEnd, Trunk};
 
-use self::encrypted::Encrypted;
+use self::encrypted::{BATCH_BYTES, Encrypted};
+use self::strands::Strands;
 use crate::error::{Error, Result};
 use crate::framing::{
     Deposits, FRAGMENT_BYTES, FrameReader, FrameWriter, LOOK_FOR_ROOM_EVERY, Received, WithoutDescriptors,
@@ -39,6 +44,7 @@ pub struct Link {
     socket_kind: LinkSocket,
     reader: FrameReader,
     writer: FrameWriter,
+    strands: Option<Box<Strands>>,
     /// Whether steps are copied on other threads, because this runtime's one thread could not keep up with several cores.
     copies_aside: bool,
     /// The reader's deposits, while another thread copies their steps. The socket is not read meanwhile.
@@ -64,7 +70,7 @@ impl Link {
         let reader = FrameReader::for_a_store().beside(&writer);
         static HAS_SEVERAL_CORES: LazyLock<bool> = LazyLock::new(|| crate::cores() > 1);
         let copies_aside = Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread && *HAS_SEVERAL_CORES;
-        Self { socket_kind, reader, writer, copies_aside, copying: None, next_look: None, pause: None }
+        Self { socket_kind, reader, writer, strands: None, copies_aside, copying: None, next_look: None, pause: None }
     }
 
     /// Moves the link's socket from the tokio runtime that made the link to the runtime that calls this function.
@@ -76,6 +82,20 @@ impl Link {
         Ok(self)
     }
 
+    /// Lets the other end add strands to this link, and lets this end use up to `most` connections to `address` for what it sends.
+    pub fn allow_strands(&mut self, connector: Arc<Connector>, address: String, most: usize) {
+        if let LinkSocket::Tls(tls) = &self.socket_kind {
+            let strands = self.strands.insert(Box::new(Strands::new(tls.ends, connector, address, most)));
+            self.reader.accept_parcels(strands.assemblies());
+            self.writer.parcels = strands.wants_parcels().then(Vec::new);
+        }
+    }
+
+    /// The sockets of the strands on which this end sends. Later calls only add to the end of the list.
+    pub fn strand_sockets(&self) -> Vec<Arc<OwnedFd>> {
+        self.strands.as_ref().map(|strands| strands.sending_sockets()).unwrap_or_default()
+    }
+
     /// What the other end last gave to [`SharedArena::set_last_word`](crate::memory::SharedArena::set_last_word), if it has
     /// an arena.
     pub fn last_word(&self) -> Option<u64> {
@@ -84,12 +104,17 @@ impl Link {
 
     /// Queues a frame. Nothing is written until [`Self::poll_send`] is called.
     pub fn queue<T: Serialize>(&mut self, frame: &T) {
-        self.writer.queue(frame);
+        self.queue_in(None, frame);
     }
 
     /// Queues a frame that need keep its order only within its lane. See [`FrameWriter::queue_in`].
     pub fn queue_in<T: Serialize>(&mut self, lane: Option<Lane>, frame: &T) {
         self.writer.queue_in(lane, frame);
+        if let (Some(strands), Some(parcels)) =
+            (&self.strands, self.writer.parcels.as_mut().filter(|it| !it.is_empty()))
+        {
+            strands.add(std::mem::take(parcels));
+        }
     }
 
     /// Makes the lanes take turns, if this link crosses a network. This is for a link that carries both lanes.
@@ -108,6 +133,10 @@ impl Link {
 
     /// Whether every queued byte has been handed to the kernel.
     pub fn is_flushed(&self) -> bool {
+        self.is_own_socket_flushed() && self.strands.as_ref().is_none_or(|strands| strands.is_flushed())
+    }
+
+    fn is_own_socket_flushed(&self) -> bool {
         self.writer.is_empty()
             && !self.writer.owes_receipt()
             && !matches!(&self.socket_kind, LinkSocket::Tls(tls) if tls.has_unsent())
@@ -119,6 +148,15 @@ impl Link {
             return self.next_look.insert(Box::pin(sleep(LOOK_FOR_ROOM_EVERY))).as_mut().poll(cx).map(Ok);
         }
         self.next_look = None;
+        // The next parcel is taken before this one has been written, so that no short packet lies between them.
+        if let Some(strands) = self.strands.as_ref().filter(|_| self.writer.queued_bytes() <= BATCH_BYTES) {
+            match strands.next_parcel(cx) {
+                Some(parcel) => self.writer.queue_parcel(parcel),
+                None if !self.is_own_socket_flushed() => {}
+                None if strands.is_flushed() => return Poll::Ready(Ok(())),
+                None => return Poll::Pending,
+            }
+        }
         loop {
             let sent = match &mut self.socket_kind {
                 LinkSocket::Unix(socket) => {
@@ -127,7 +165,11 @@ impl Link {
                 }
                 LinkSocket::Tls(tls) => {
                     ready!(tls.socket.poll_write_ready(cx))?;
-                    tls.send(&mut self.writer)
+                    let sent = tls.send(&mut self.writer);
+                    if let (Some(strands), Ok(bytes)) = (&mut self.strands, &sent) {
+                        strands.on_trunk_wrote(*bytes, &tls.socket);
+                    }
+                    sent
                 }
             };
             if !sent.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
@@ -139,6 +181,11 @@ impl Link {
     /// Reads once, which may complete any number of frames. Frames that were appended are valid even if an error is
     /// returned.
     pub fn poll_receive<T: DeserializeOwned>(&mut self, cx: &mut Context<'_>, frames: &mut Vec<T>) -> Poll<Result<()>> {
+        if let Some(strands) = &self.strands
+            && strands.take_news(cx)?
+        {
+            return Poll::Ready(self.reader.release(frames));
+        }
         if self.copies_aside && self.reader.deposits.has_steps() {
             let deposits = std::mem::take(&mut self.reader.deposits);
             self.copying = Some(spawn_blocking(move || deposits.copy_all_steps()));

@@ -211,7 +211,7 @@ fn restart_bbr(socket: BorrowedFd<'_>) {
 
 /// Returns the socket's `TCP_INFO`, and how many of its bytes the kernel filled in. Older kernels know fewer of the
 /// fields.
-fn tcp_info(socket: BorrowedFd<'_>) -> Option<(libc::tcp_info, usize)> {
+pub(super) fn tcp_info(socket: BorrowedFd<'_>) -> Option<(libc::tcp_info, usize)> {
     // SAFETY: the structure holds only integers, for which zero is a valid value.
     let mut info: libc::tcp_info = unsafe { mem::zeroed() };
     let (descriptor, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);

@@ -7,6 +7,7 @@ mod blocks;
 mod forks;
 mod mapping;
 mod memfd_cache;
+mod parts;
 mod pool;
 mod ranges;
 mod readers;
@@ -26,6 +27,7 @@ pub(crate) use arena::{PeerArena, SMALLEST_BLOCK};
 pub use arena::{STEP_BYTES, SharedArena};
 pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
+pub(crate) use parts::{Part, Parted};
 pub use pool::{
     freed_bytes, keep_freed_pages_for, keep_pages, lacks_pages, leave_pool_out_of_forks, obtain_pages,
     release_freed_pages_beyond,
@@ -101,24 +103,18 @@ impl Buffer {
     /// Makes the kernel supply the pages for a range that is about to be filled. The range's contents may be
     /// overwritten.
     pub fn prepare(&mut self, range: Range<usize>) {
-        let is_cold = match &self.backing {
+        if self.is_cold() {
+            obtain(&mut self[range]);
+        }
+    }
+
+    fn is_cold(&self) -> bool {
+        match &self.backing {
             Backing::Heap(_) => false,
             Backing::Pooled(pool::PooledRange { is_cold, .. }) | Backing::Arena(arena::Block { is_cold, .. }) => {
                 *is_cold
             }
             Backing::Shared(_) => true,
-        };
-        if !is_cold {
-            return;
-        }
-        if MANY_THREADS.load(Ordering::Relaxed) {
-            std::hint::black_box(&mut self[range]).iter_mut().step_by(page_size()).for_each(|byte| *byte = 0);
-        } else {
-            let Range { start, end } = self[range].as_ptr_range();
-            // SAFETY: every page that the range touches is mapped, and this advice changes no contents.
-            unsafe {
-                mapping::advise(&(start.addr() - start.addr() % page_size()..end.addr()), Advice::LinuxPopulateWrite)
-            };
         }
     }
 
@@ -152,6 +148,19 @@ impl Buffer {
             Backing::Shared(memfd) => memfd.freeze().slice(..self.len),
             _ => Bytes::from_owner(self),
         }
+    }
+}
+
+/// Makes the kernel supply the pages of these bytes, which may be overwritten.
+fn obtain(bytes: &mut [u8]) {
+    if MANY_THREADS.load(Ordering::Relaxed) {
+        std::hint::black_box(bytes).iter_mut().step_by(page_size()).for_each(|byte| *byte = 0);
+    } else {
+        let Range { start, end } = bytes.as_ptr_range();
+        // SAFETY: every page that the range touches is mapped, and this advice changes no contents.
+        unsafe {
+            mapping::advise(&(start.addr() - start.addr() % page_size()..end.addr()), Advice::LinuxPopulateWrite)
+        };
     }
 }
 

@@ -12,8 +12,9 @@ use tokio::net::{TcpListener, UnixListener};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::node::Event;
+use treadle_core::protocol::frame::Lane;
 use treadle_core::protocol::ids::{JobId, OwnerId};
-use treadle_net::{AuthenticatedCaller, Error, Hello, Welcome, now};
+use treadle_net::{AuthenticatedCaller, Error, Hello, Trunk, Welcome, now};
 
 use super::connection_limiter::ConnectionLimiter;
 use super::inbox::Input;
@@ -98,6 +99,12 @@ impl Acceptor {
     async fn admit(&self, caller: AuthenticatedCaller, called_at: Instant) -> Result<(), Error> {
         let Context { member: us, inbox, .. } = &*self.context;
         let (hello, pid) = (caller.hello.clone(), caller.pid);
+        if let Hello::Strand { of } = hello {
+            let trunk = Trunk::find(of).ok_or(Error::Closed)?;
+            let strand = caller.welcome(&Welcome { member: us.clone(), owner: None }).await?;
+            trunk.add(strand, &self.context.threads.of(Lane::Bulk));
+            return Ok(());
+        }
         if !matches!(hello, Hello::Node { .. } | Hello::Admin | Hello::Worker { .. } | Hello::StoppedDriver { .. }) {
             self.context.await_join().await;
         }
@@ -160,7 +167,11 @@ impl Acceptor {
             Hello::Driver { returning } => Some(returning.unwrap_or_else(new_driver)),
             Hello::DriverOfIsolatedNode { returning, .. } | Hello::SearchingDriver { returning, .. } => Some(returning),
             Hello::Worker { number } => Some((OwnerId { home, number }, 0)),
-            Hello::Node { .. } | Hello::Admin | Hello::ExitingDriver { .. } | Hello::StoppedDriver { .. } => None,
+            Hello::Node { .. }
+            | Hello::Strand { .. }
+            | Hello::Admin
+            | Hello::ExitingDriver { .. }
+            | Hello::StoppedDriver { .. } => None,
         }
     }
 }

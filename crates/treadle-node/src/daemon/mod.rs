@@ -95,7 +95,7 @@ struct Context {
     member: Member,
     _machine: Machine,
     key: ClusterKey,
-    connector: Connector,
+    connector: Arc<Connector>,
     heartbeats: heartbeat::Metrics,
     inbox: Inbox,
     threads: Threads,
@@ -167,7 +167,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         loopback: loopback::of_this_node(&config.advertise, config.listen.ip()),
     };
     let (inbox, inputs) = inbox::channel();
-    let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());
+    let (connector, heartbeats) = (Arc::new(Connector::new(key.clone())), heartbeat::Metrics::default());
     let ((has_joined, departure, drain_callers, drivers), jobs) = (Default::default(), Jobs::new(&config, &member));
     let context = Arc::new(Context {
         member,

@@ -15,6 +15,7 @@ use treadle_core::protocol::frame::{Connection, Frame};
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::link_quality::LinkSample;
 use treadle_core::protocol::member::Member;
+use treadle_core::protocol::resources::UNIT;
 use treadle_net::{Error, Hello, Link, random};
 
 use super::accept::with_handshake_timeout;
@@ -185,8 +186,12 @@ impl Peer {
         }
     }
 
-    fn link_io(&self, link: Link) -> LinkIo {
+    fn link_io(&self, mut link: Link) -> LinkIo {
         let Dialler { context, member, connection, .. } = &self.dialler;
+        if *connection == Connection::Bulk {
+            let most = context.threads.most_connections_to(member.resources.cpu / UNIT);
+            link.allow_strands(context.connector.clone(), self.dialler.address(), most);
+        }
         LinkIo::new(link, member.id.into(), context.inbox.clone())
             .with_sampler(LinkSampler::new(Some((member.id, connection.lane()))))
     }
@@ -206,11 +211,15 @@ impl Dialler {
         let _ = self.new_links.send(NewLink::Dialled(link.map(Box::new))).await;
     }
 
+    fn address(&self) -> String {
+        loopback::socket_of(&self.member).map_or_else(|| self.member.address(), |socket| socket.to_string())
+    }
+
     async fn dial(&self, pauses_ms: Vec<u64>) -> Option<Link> {
         let (node, inbox) = (self.member.id, &self.context.inbox);
         let hello = Hello::Node { member: self.context.member.clone(), connection: self.connection, to: Some(node) };
         let own_socket = loopback::socket_of(&self.member);
-        let address = own_socket.map_or_else(|| self.member.address(), |socket| socket.to_string());
+        let address = self.address();
         let refusal = || if own_socket.is_some() { Event::ProvedDead(node) } else { Event::Refused(node) };
         for pause in pauses_ms {
             let began = Instant::now();
@@ -285,7 +294,8 @@ mod tests {
         let id = NodeId::from_bits(1);
         let member = Member::clone(&Member::sample(id));
         let ((inbox, mut ours), (heard, mut theirs)) = (inbox::channel(), inbox::channel());
-        let (peer, connector, heartbeats) = (Arc::new(member.clone()), Connector::new(key.clone()), Default::default());
+        let (peer, connector, heartbeats) =
+            (Arc::new(member.clone()), Connector::new(key.clone()).into(), Default::default());
         let (has_joined, departure, drain_callers) = Default::default();
         let (jobs, drivers) = (Jobs::new(&config_in(Path::new("unused")), &member), Default::default());
         let context = Arc::new(Context {

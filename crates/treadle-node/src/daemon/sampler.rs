@@ -12,6 +12,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::{Connection, Frame, Lane};
 use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::link_quality::LinkSample;
 use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 use treadle_net::{Link, ProgressMeter};
 
@@ -20,6 +21,7 @@ pub struct LinkSampler {
     /// The node that the link leads to, and the link's lane. It is `None` for a driver's link.
     peer: Option<(NodeId, Lane)>,
     meter: ProgressMeter,
+    strand_meters: Vec<ProgressMeter>,
     timer: Pin<Box<Sleep>>,
     is_running: bool,
     is_under_test: bool,
@@ -31,7 +33,7 @@ impl LinkSampler {
     pub fn new(peer: Option<(NodeId, Lane)>) -> Self {
         let meter = if peer.is_some() { ProgressMeter::default() } else { ProgressMeter::for_interleaved_lanes() };
         let timer = Box::pin(sleep(LINK_SAMPLE_PERIOD));
-        Self { peer, meter, timer, is_running: false, is_under_test: false, has_data: false }
+        Self { peer, meter, strand_meters: Vec::new(), timer, is_running: false, is_under_test: false, has_data: false }
     }
 
     /// Call this for each frame that is queued on the link.
@@ -49,11 +51,20 @@ impl LinkSampler {
         self.timer.as_mut().reset(Instant::now() + LINK_SAMPLE_PERIOD);
     }
 
+    /// A link with strands is as good as the best of its connections that have anything left to deliver.
+    fn sample(&mut self, link: &Link) -> Option<LinkSample> {
+        let (trunk, sockets) = (self.meter.sample(link.as_fd(), LINK_SAMPLE_PERIOD)?, link.strand_sockets());
+        self.strand_meters.resize_with(sockets.len(), ProgressMeter::default);
+        let strands = self.strand_meters.iter_mut().zip(sockets);
+        let samples = strands.filter_map(|(meter, socket)| meter.sample(socket.as_fd(), LINK_SAMPLE_PERIOD));
+        samples.chain([trunk]).max_by_key(|it| (it.has_backlog, !it.is_bad(), it.delivered_bytes))
+    }
+
     pub fn poll_sample(&mut self, cx: &mut Context<'_>, link: &Link) -> Poll<Event> {
         while self.is_running {
             ready!(self.timer.as_mut().poll(cx));
             self.is_running = false;
-            let Some(mut sample) = self.meter.sample(link.as_fd(), LINK_SAMPLE_PERIOD) else { break };
+            let Some(mut sample) = self.sample(link) else { break };
             sample.has_backlog |= !link.is_flushed();
             let is_wanted = self.is_under_test || sample.is_bad();
             self.is_under_test &= sample.has_backlog;

@@ -10,8 +10,11 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::{JoinHandle, spawn_blocking};
 use treadle_core::protocol::frame::Lane;
 
-const MOST_THREADS: u64 = 8;
 const CPUS_A_THREAD: u64 = 4;
+/// Moving a byte to another node costs about as much as a task that does next to nothing with it.
+const CPUS_A_BULK_THREAD: u64 = 2;
+/// A channel's window holds two parcels for each of these.
+const MOST_CONNECTIONS: u64 = 16;
 /// The number of tasks that may run between two polls of the sockets. It is low because some tasks copy half a megabyte
 /// in one turn.
 const TASKS_BETWEEN_POLLS: u32 = 15;
@@ -47,8 +50,8 @@ impl Threads {
     /// Starts both runtimes, and returns the main one. A hand-off between threads costs more than a small node's whole
     /// turn, so only large nodes get several threads.
     pub fn start(cpus: u64) -> io::Result<(MainRuntime, Self)> {
-        let cores = treadle_net::cores() as u64;
-        let count = cpus.min(cores).div_ceil(CPUS_A_THREAD).clamp(1, MOST_THREADS) as usize;
+        let cpus = cpus.clamp(1, treadle_net::cores() as u64);
+        let count = cpus.div_ceil(CPUS_A_THREAD) as usize;
         if count > 1 {
             treadle_net::memory::expect_many_threads();
         }
@@ -57,7 +60,7 @@ impl Threads {
         builder.thread_keep_alive(IDLE_THREAD_LIFE).thread_stack_size(treadle_net::BURST_STACK_BYTES);
         let runtime = builder.thread_name("treadle").enable_all().build()?;
         let mut builder = Builder::new_multi_thread();
-        builder.on_thread_start(never_preempt).worker_threads(count).thread_name("treadle-bulk");
+        builder.on_thread_start(never_preempt).worker_threads(bulk_threads(cpus) as usize).thread_name("treadle-bulk");
         let bulk = Box::leak(Box::new(builder.enable_all().build()?));
         let threads = Self { main: runtime.handle().clone(), bulk: bulk.handle().clone() };
         Ok((MainRuntime { runtime, keeper_of_a_thread: threads.keep_a_blocking_thread() }, threads))
@@ -75,9 +78,18 @@ impl Threads {
         })
     }
 
+    /// How many connections may carry this node's bulk data to a node with this many CPUs.
+    pub fn most_connections_to(&self, cpus: u64) -> usize {
+        self.bulk.metrics().num_workers().min(bulk_threads(cpus).min(MOST_CONNECTIONS) as usize)
+    }
+
     pub fn of(&self, lane: Lane) -> Handle {
         if lane == Lane::Bulk { self.bulk.clone() } else { self.main.clone() }
     }
+}
+
+fn bulk_threads(cpus: u64) -> u64 {
+    (cpus / CPUS_A_BULK_THREAD).max(1)
 }
 
 /// Gives the calling thread the batch scheduling policy. The thread keeps its share of the processor, but does not

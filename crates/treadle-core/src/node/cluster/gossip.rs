@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use super::membership::Membership;
 use super::peers::Peers;
+use super::trust::NEIGHBOURS;
 use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
@@ -18,7 +19,6 @@ use crate::protocol::message::{GossipUpdate, NodeToNode, NodeToOwner};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
-const NEIGHBOURS: usize = 3;
 /// A joining node is sent the whole membership only if the membership has no more entries than this. Otherwise the node
 /// that everyone joins through would pay for the square of the cluster's size.
 const WELCOME_UP_TO: usize = 128;

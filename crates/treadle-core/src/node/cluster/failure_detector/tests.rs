@@ -39,7 +39,7 @@ impl Fixture {
             let node_of = |owner: OwnerId| self.moved.filter(|it| it.0 == owner).map_or(owner.home, |it| it.1);
             detector.locate_processes(now, |_| false, node_of);
             self.sending_heartbeats.iter().for_each(|&node| detector.heartbeat(now, node));
-            for (node, owners) in detector.tick(now, now, |_| false).probes {
+            for (node, owners) in detector.tick(now, now, |_| false, |_| false).probes {
                 self.probes += 1;
                 if self.replying.contains(&node) {
                     detector.probe_answered(now, node, now);
