@@ -37,6 +37,7 @@ when it becomes suspect.
 
 Probes that pass through a relay wait for the next tick and share one frame for each link. So a node sends at most four
 such frames a second on a link, however many far nodes it watches. That replaced the throttling of probes.
+A node with many peers [sends most of them no heartbeats](background-packets.md).
 
 ### A frozen worker
 

@@ -1,7 +1,7 @@
 # A crowd joins through sponsors, and the vanished go dormant
 
-> Only the sponsors, the changes to `up` and the wait before facts are compared are in the product. The rest is in 9db71498: the rule for
-> catching up, the batches of arrivals, crowded neighbours and dormancy. Its last change put one simulated node at 41 links, where a test allows 39,
+> Only the sponsors, dormancy, the changes to `up` and the wait before facts are compared are in the product. The rest is in 9db71498: the rule for
+> catching up, the batches of arrivals and crowded neighbours. Its last change put one simulated node at 41 links, where a test allows 39,
 > and there was no time to run the simulator again. **Every figure below for the new design is of that whole,** and the part by itself is not measured.
 
 ## The problem
@@ -69,13 +69,16 @@ asks each node for two counts where it fetched the membership. **The aim of 4 s 
 A silent node stayed watched for the hour until it expired. Each watcher probed it twice a second, dialled it, searched for a path
 to it, and ticked at the busy rate. Every replacement watched all the silent nodes too, in order to catch up.
 
-A node that is listed as silent, and has not answered for 30 s, is now *dormant*. A watcher dials one of those every 5 s, and pings
-the four that it lost last and still wants. After 60 replacements, an idle cluster of 100 used 0.89 times the CPU of a new one, and 1.22 times in
-a run before the last change. That spread is the busy machine's. Its packets rose from 68 to 95 a second for each machine, which are the unanswered pings.
+A node that is listed as silent, and has not been heard for 30 s, has now *vanished* (`node/cluster/dormancy.rs`). Every 10 s a watcher looks for one of those for 2 s, with
+probes and a search for a relay. The others are *dormant*: the router drops their frames, and they keep no timer punctual. The two that were lost last are still pinged.
+In the simulator, 25 idle nodes sent 28.5 packets a second each, and 26.4 after 15 machines had been replaced.
 
 No deadline depends on this, since a dormant node has been given up on and stays so. The price is in the return. A ping that is
 answered, or any frame, wakes all of a watcher's dormant nodes, so a healed partition is noticed as soon as before. But a proof
-of death by dialling waits for that node's turn. At first the pings took turns too, and after many losses they would have missed a partition's end. A node that reaches no other machine keeps looking for all of them.
+of death by dialling waits for that node's turn, and so does a partition that heals only between other pairs. A node that reaches no other machine keeps looking for all of them.
+
+This is the second version. The code of the first is lost. It dialled one node every 5 s and pinged four, and an idle cluster of 100 then used 0.89 and 1.22 times
+the CPU of a new one, in two runs. At first its pings took turns too, and after many losses they would have missed a partition's end.
 
 ## What is left
 

@@ -195,3 +195,52 @@ def test_changing_one_pandas_frame_changes_no_other():
     assert changed.iloc[0].tolist() == [0, -1, 6]
     for other in (*others, *returned([FRAME] * PIECES)):
         assert_same(other, FRAME)
+
+
+def strings_of(kinds, rows, seed):
+    """They differ only in their lengths, in a trailing NUL, or far from their start."""
+    words = [["\0" * n, f"{n}", f"a string that is longer than a word {n}"][n % 3] for n in range(kinds)]
+    random = np.random.default_rng(seed)
+    return pa.array(words).take(pa.array(random.integers(kinds, size=rows), mask=random.random(rows) < seed % 2 / 10))
+
+
+@pytest.mark.parametrize("kind", [pa.string(), pa.large_binary(), pa.string_view()], ids=str)
+def test_strings_in_each_packed_form_come_back_alone_and_merged(kind):
+    from treadle import tables
+
+    shapes = [(kinds, rows) for kinds in (1, 2, 3, 4, 5, 16, 17, 255, 256, 257, 900) for rows in (127, 131, 4001)]
+    columns = [strings_of(*shape, seed) for seed, shape in enumerate(shapes)]
+    columns.append(pa.array([np.random.default_rng(row).bytes(9).hex() for row in range(2000)]))
+    values = [pa.table({"text": column.cast(kind)})[1:] for column in columns]
+    refs = list(map(treadle.put, values))
+    assert_all_same(treadle.get(refs), values)
+    assert treadle.get(echo.remote(tables.merged(refs))).equals(pa.concat_tables(values))
+
+
+def test_strings_take_less_room_only_where_they_repeat():
+    def size_of(strings):
+        ref = treadle.remote(lambda: pa.table({"text": strings})).remote()
+        treadle.get(ref)
+        return treadle._native.place_of(ref)[0]
+
+    random = np.random.default_rng(0)
+    assert size_of(pa.array(["website", "mobile app"]).take(random.integers(2, size=40_000))) < 40_000 / 8 + 200
+    assert size_of([f"https://example.com/customers/{it}" for it in random.integers(10**6, size=10_000)]) < 150_000
+    assert 200_000 < size_of([random.bytes(20) for _ in range(10_000)]) < 200_200
+
+
+def test_chunks_that_share_a_dictionary_store_it_once():
+    def made(shares_memory):
+        words = [np.random.default_rng(it).bytes(20).hex() for it in range(5000)]
+        shared = pa.array(words)
+        chunks = [(pa.array([it, None], pa.int16()), shared if shares_memory else pa.array(words)) for it in range(20)]
+        return pa.table(
+            {"word": pa.chunked_array([pa.DictionaryArray.from_arrays(*it, ordered=True) for it in chunks])}
+        )
+
+    refs = [treadle.remote(made).remote(shares_memory) for shares_memory in (True, False)]
+    assert_all_same(treadle.get(refs), [made(True)] * 2)
+    (size,) = {treadle._native.place_of(ref)[0] for ref in refs}
+    assert size < 1.1 * made(True)["word"].chunk(0).dictionary.nbytes
+    zeros = pa.chunked_array([pa.array([it]).dictionary_encode() for it in (0.0, -0.0)])
+    assert str(treadle.get(echo.remote(zeros)).to_pylist()) == "[0.0, -0.0]"

@@ -213,6 +213,25 @@ def test_a_sort_is_pyarrows(monkeypatch, data):
         assert found.schema.metadata == expected.schema.metadata
 
 
+@generated
+@given(data=st.data())
+def test_a_grouping_after_a_shuffle_on_some_of_its_keys_is_pyarrows(monkeypatch, data):
+    give_each_task(monkeypatch, data.draw(budgets))
+    key = data.draw(st.sampled_from([VALUES[1], VALUES[8]]))
+    left, right = (data.draw(whole_tables(dict.fromkeys(names, key))) for names in (["a", "b"], ["b", "c", "a"]))
+    options = {"left_suffix": "_l", "right_suffix": data.draw(st.sampled_from(["_r", None]))}
+    options |= {"join_type": data.draw(st.sampled_from(JOINS)), "coalesce_keys": data.draw(st.booleans())}
+    found = spread(data, left).join(spread(data, right), "a", data.draw(st.sampled_from("abc")), **options)
+    if data.draw(st.booleans()):
+        found = found.map(lambda table: table).repartition(found.schema.names[:2])
+    whole = found.map(lambda table: table).collect()
+    for keys in [*([name] for name in whole.column_names), whole.column_names[:3]]:
+        expected = whole.group_by(keys).aggregate([([], "count_all")])
+        assert Counter(rows_of(found.group_by(keys).aggregate([([], "count_all")]).collect())) == Counter(
+            rows_of(expected)
+        )
+
+
 def in_parts(table, count=20):
     size = -(-len(table) // count)
     return tables.Partitions(treadle.put(table.slice(start, size)) for start in range(0, len(table), size))
@@ -275,6 +294,18 @@ def test_repartition_keeps_each_key_whole_and_in_order_and_spreads_large_ids(mon
     assert sum(len(table["key"].unique()) for table in found) == 500
     assert max(table.nbytes for table in found) < 3 * SHARE
     assert pa.concat_tables(found).sort_by("key").equals(whole.sort_by("key"))
+
+
+@pytest.mark.parametrize("keys", [[], ["key"]])
+def test_the_spread_of_large_values_is_not_lost_in_the_rounding_of_their_sums(monkeypatch, keys):
+    give_each_task(monkeypatch, SHARE)
+    random = np.random.default_rng(0)
+    near = random.integers(400, size=20_000) * 256
+    whole = pa.table(
+        {"key": np.zeros(20_000, int), "at": 1_800_000_123 * 10**9 + near, "same": np.full(20_000, 1e18 / 3)}
+    )
+    found = in_parts(whole).group_by(keys).aggregate([("at", "stddev"), ("same", "variance")]).collect()
+    assert found["at_stddev"].to_pylist() == [pytest.approx(near.std())] and found["same_variance"].to_pylist() == [0]
 
 
 def test_a_long_chain_of_joins_does_not_grow_without_end():

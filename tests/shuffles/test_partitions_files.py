@@ -3,6 +3,7 @@
 import datetime as dt
 import os
 import signal
+from decimal import Decimal
 from pathlib import Path
 
 import fsspec
@@ -131,6 +132,32 @@ class TestReading:
         with pytest.raises(ValueError, match=r"c.parquet cannot be read as Parquet"):
             tables.read_parquet(tmp_path)
 
+    def test_a_list_of_paths_has_its_hive_folders_which_fill_a_blank_column(self, tmp_path):
+        save(tmp_path / "k=1/a.parquet", {"k": pa.nulls(1, pa.int64()), "v": [1]})
+        save(tmp_path / "k=2/a.parquet", {"v": [2]})
+        found = tables.read_parquet([tmp_path / "k=1", f"file://{tmp_path}/k=2/a.parquet"])
+        assert found.collect().to_pydict() == {"k": [1, 2], "v": [1, 2]}
+
+    def test_the_categories_of_many_files_fit_together(self, tmp_path):
+        for file in range(4):
+            words = pa.array([f"{file} {it}" for it in range(100)]).cast(pa.dictionary(pa.int8(), pa.string()))
+            save(tmp_path / f"{file}.parquet", {"word": words})
+        assert len(tables.read_parquet(tmp_path).group_by("word").aggregate([]).collect()) == 400
+
+    @pytest.mark.parametrize(
+        ("files", "words"),
+        [
+            ({"k=007/a": {"v": [1]}, "k=1/a": {"k": [1], "v": [2]}}, "integers in some files, but text in .*k=007"),
+            ({"k=%E9/a": {"v": [1]}}, "not UTF-8"),
+            ({"a": {"v": [{"x": [Decimal("0.1")]}]}, "b": {"v": [{"y": 1, "x": [0.5]}]}}, "give it one type"),
+        ],
+    )
+    def test_a_value_that_would_change_is_refused(self, tmp_path, files, words):
+        for name, columns in files.items():
+            save(tmp_path / name, columns)
+        with pytest.raises((TypeError, ValueError), match=words):
+            tables.read_parquet(tmp_path)
+
     def test_a_file_that_changes_after_it_was_listed_is_an_error(self, tmp_path):
         save(tmp_path / "a.parquet", {"id": [1]})
         found = tables.read_parquet(tmp_path)
@@ -213,6 +240,18 @@ class TestWriting:
         layout = ds.partitioning(whole.select(list(keys)).schema, flavor="hive")
         assert pq.read_table(tmp_path, partitioning=layout, ignore_prefixes=[]).sort_by("id").equals(whole)
 
+    def test_appends_are_read_in_their_order(self, tmp_path):
+        for row in range(5):
+            in_parts(SALES[row : row + 1]).write_parquet(tmp_path, mode="append")
+        assert tables.read_parquet(tmp_path).collect().equals(SALES[:5])
+
+    def test_an_overwrite_goes_through_no_link_to_a_folder(self, tmp_path):
+        in_parts(SALES).write_parquet(out := tmp_path / "out", partition_by="town")
+        (out / "town=Lyon").symlink_to((out / "town=Lyon").rename(tmp_path / "cold"))
+        with pytest.raises(UnsupportedError, match="town=Lyon is a link"):
+            in_parts(SALES).write_parquet(out, partition_by="town", mode="overwrite")
+        assert tables.read_parquet(out).sort_by("id").collect().equals(SALES)
+
     def test_an_outer_join_of_required_columns_keeps_its_nulls(self, tmp_path):
         right = pa.table({"id": [1], "n": [5]}, pa.schema([("id", pa.int64(), False), ("n", pa.int64(), False)]))
         in_parts(SALES[:3]).join(right, "id").sort_by("id").write_parquet(tmp_path)
@@ -226,6 +265,7 @@ class TestWriting:
             (SALES, {"compression": "nope"}, pa.ArrowException),
             (SALES, {"partition_by": ["id", "town"]}, ValueError),
             (SALES.append_column("f", [np.zeros(3000)]), {"partition_by": "f"}, UnsupportedError),
+            (pa.table({"d": pa.array([3_000_000], pa.date32()), "v": [1]}), {"partition_by": "d"}, ValueError),
             (unlucky, {"partition_by": "town"}, ValueError),
         ]:
             with pytest.raises(error):

@@ -93,7 +93,7 @@ fn the_first_seeds_take_the_bulk_paths() {
         "asks InputBatch",
         "asks MissedBatch",
     ]);
-    unseen.extend(["appends to a run", "trims a run"]);
+    unseen.extend(["appends to a run", "trims a run", "is_amid_batch: true", "ResultQueued", "FlushResult"]);
     let is_all_seen = (0..200).any(|seed| {
         let trace = treadle_sim::run(seed, true).trace;
         unseen.retain(|message| !trace.contains(message));

@@ -59,6 +59,8 @@ def _reduce_pyarrow(value: Any) -> Any:
         return pa.map_, (value.key_field, value.item_field, value.keys_sorted)  # It loses this flag too.
     if isinstance(value, pa.ExtensionArray):
         return _wrap_storage, (value.type, value.storage)
+    if type(value) is pa.ChunkedArray and pa.types.is_dictionary(value.type) and value.num_chunks > 1:
+        return _reduce_dictionary_chunks(value)
     if not isinstance(value, pa.Array):
         return NotImplemented
     try:
@@ -69,6 +71,45 @@ def _reduce_pyarrow(value: Any) -> Any:
         pass  # pyarrow cannot measure or copy every type, and the whole buffers are still a correct encoding.
     restore, arguments = value.__reduce__()
     return restore, tuple(map(_canonical, arguments))
+
+
+def _reduce_dictionary_chunks(column: Any) -> Any:
+    """Keeps a dictionary once for neighbouring chunks that have the same one, whether or not they share its memory."""
+    import pyarrow as pa
+
+    dictionaries, numbers = [column.chunk(0).dictionary], []
+    for chunk in column.chunks:
+        if not _are_the_same(chunk.dictionary, dictionaries[-1]):
+            dictionaries.append(chunk.dictionary)
+        numbers.append(len(dictionaries) - 1)
+    indices = pa.chunked_array([chunk.indices for chunk in column.chunks])
+    return _from_dictionaries, (column.type, indices, dictionaries, numbers)
+
+
+def _are_the_same(one: Any, other: Any) -> bool:
+    """`equals` takes -0.0 for 0.0, so this compares what would be stored."""
+
+    def place_of(array: Any) -> Any:
+        return len(array), array.offset, [buffer and buffer.address for buffer in array.buffers()]
+
+    if one.type.num_fields or hasattr(one, "dictionary") or _native.table_buffers(one[:0]) is None:
+        return False
+    if place_of(one) == place_of(other):
+        return True
+    return len(one) == len(other) and _stored(one) == _stored(other)
+
+
+def _stored(array: Any) -> bytes:
+    return b"".join(_native.table_buffers(array) or ())
+
+
+def _from_dictionaries(kind: Any, indices: Any, dictionaries: list[Any], numbers: list[int]) -> Any:
+    import pyarrow as pa
+
+    def chunk_of(codes: Any, number: int) -> Any:
+        return pa.DictionaryArray.from_arrays(codes, dictionaries[number], ordered=kind.ordered, safe=False)
+
+    return pa.chunked_array(map(chunk_of, indices.chunks, numbers), kind)
 
 
 def _canonical(data: Any) -> Any:

@@ -16,6 +16,7 @@ from treadle import _native
 from treadle.tables._cutting import Partitioned, by_row, partition_of
 from treadle.tables._libraries import unsupported_key
 from treadle.tables._parts import Budget, Part, gathered, packed, runs_of, size_of
+from treadle.tables._ranks import OFFSET_BYTES, offsets_of
 from treadle.tables._schemas import decoded, trial_table
 from treadle.tables._shuffle import Partition, Shuffle, merged
 
@@ -76,18 +77,13 @@ def _sizes(column: Any, bounds: NDArray[np.int64]) -> Any:
     kind, rows = column.type, np.diff(bounds)
     if not len(column) or pa.types.is_null(kind):
         return np.zeros_like(rows)
-    if (width := _OFFSET_BYTES.get(str(kind))) and column.num_chunks == 1:
-        array = column.chunk(0)
-        offsets = np.frombuffer(array.buffers()[1], f"i{width}", len(array) + 1, array.offset * width)
-        return np.diff(offsets[bounds]).astype(np.int64) + width * rows
+    if (width := OFFSET_BYTES.get(str(kind))) and column.num_chunks == 1:
+        return np.diff(offsets_of(column.chunk(0))[bounds]).astype(np.int64) + width * rows
     if pa.types.is_primitive(kind) or pa.types.is_fixed_size_binary(kind) or pa.types.is_decimal(kind):
         return (rows * kind.bit_width + 7) // 8
     if "_view" in str(kind):  # A slice of views reports all of its column's strings.
         return (rows * (column.get_total_buffer_size() / len(column))).astype(np.int64)
     return np.array([column.slice(start, count).nbytes for start, count in zip(bounds, rows, strict=False)], np.int64)
-
-
-_OFFSET_BYTES = {"string": 4, "binary": 4, "large_string": 8, "large_binary": 8}
 
 
 def count_for(total: float, share: float, *, is_again: bool) -> int:

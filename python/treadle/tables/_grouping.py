@@ -2,6 +2,7 @@
 
 If every aggregation can be made of partial results, each map combines its own rows first, and no key can be hot.
 Otherwise all the rows of a group go to one task, in order, and pyarrow aggregates them as it would the whole table.
+A part that already has whole groups, as after a join on some of the keys, is aggregated where it is.
 """
 
 from __future__ import annotations
@@ -87,16 +88,49 @@ def _pair(kind: Any, *states: Any) -> Any:
     return pa.StructArray.from_arrays([state.combine_chunks() for state in states], fields=list(kind))
 
 
-def _spread(ddof: int, is_root: bool, _kind: Any, *lists: Any) -> Any:
-    """Adds each map's squared distances from its own mean to those of its mean from the group's."""
-    groups, size = pc.list_parent_indices(lists[0].combine_chunks()).to_numpy(), len(lists[0])
-    counts, means, variances = (pc.list_flatten(each).fill_null(0).to_numpy() for each in lists)
+# A state that pyarrow does not have. It is made from the list of a group's values.
+_MOMENTS = "moments"
+_ROWS = Aggregation((), "count_all")
+
+
+def _moments(groups: Any, size: int, counts: Any, bases: Any, offsets: Any, squares: Any) -> Any:
+    """Merges the members of each group, each of which has a count, a mean, and a sum of squared distances from that.
+
+    A mean is a base and an offset, since values such as timestamps differ by far less than the rounding of their sum.
+    """
+    base = np.zeros(size)
+    base[groups] = bases
     with np.errstate(all="ignore"):
-        total = np.bincount(groups, counts, size)
-        mean = np.bincount(groups, counts * means, size) / total
-        squares = np.where(counts > 0, counts * (variances + (means - mean[groups]) ** 2), 0)
-        variance = np.bincount(groups, squares, size) / (total - ddof)
-        return pa.array(np.sqrt(variance) if is_root else variance, pa.float64(), mask=total <= ddof)
+        means, count = bases - base[groups] + offsets, np.bincount(groups, counts, size)
+        offset = np.bincount(groups, counts * means, size) / count
+        return count, base, offset, np.bincount(groups, squares + counts * (means - offset[groups]) ** 2, size)
+
+
+def _members_of(lists: Any) -> tuple[Any, Any]:
+    """Returns the group of each value that is not null, and those values."""
+    values = (lists := lists.combine_chunks()).flatten()
+    return pc.list_parent_indices(lists).filter(values.is_valid()).to_numpy(), values.drop_null()
+
+
+def _as_one_list(column: Any) -> Any:
+    """Without keys, pyarrow has no `list`."""
+    return pa.chunked_array([pa.LargeListArray.from_arrays([0, len(column)], column.combine_chunks())])
+
+
+def _moments_of_values(lists: Any) -> Any:
+    """The four numbers are one binary value, since pyarrow makes no list of structs."""
+    groups, values = _members_of(lists)
+    numbers = np.stack(_moments(groups, len(lists), np.ones(len(values)), values.to_numpy(), 0.0, 0.0), axis=1)
+    packed = pa.Array.from_buffers(pa.binary(32), len(lists), [None, pa.py_buffer(numbers.tobytes())])
+    return pc.if_else(numbers[:, 0] > 0, packed, None)
+
+
+def _spread(ddof: int, is_root: bool, _kind: Any, lists: Any) -> Any:
+    groups, packed = _members_of(lists)
+    numbers = np.frombuffer(packed.buffers()[1] or b"", np.float64, 4 * len(packed), 32 * packed.offset)
+    count, _, _, squares = _moments(groups, len(lists), *numbers.reshape(-1, 4).T)
+    variance = squares / np.maximum(count - ddof, 1)
+    return pa.array(np.sqrt(variance) if is_root else variance, pa.float64(), mask=count <= ddof)
 
 
 def _recipe_for(aggregation: Aggregation, schema: Any, has_keys: bool) -> _Recipe | None:
@@ -115,8 +149,10 @@ def _recipe_for(aggregation: Aggregation, schema: Any, has_keys: bool) -> _Recip
     least, skips_nulls = settings.get("min_count", 1), settings.get("skip_nulls", True)
     is_plain = least == 1 and skips_nulls
     match function:
+        case "count_distinct" if pa.types.is_dictionary(kind) or pa.types.is_interval(kind):
+            return None
         # Without keys, pyarrow tells floats apart in another way than it does those of a key.
-        case "count_distinct" if (has_keys or not pa.types.is_floating(kind)) and not pa.types.is_dictionary(kind):
+        case "count_distinct" if has_keys or not pa.types.is_floating(kind):
             return _Recipe([_State(aggregation._replace(function="count"), "sum", of_distinct=True)], _count)
         case "sum" | "min" | "max" | "any" | "all" | "first" | "last" | "one" if is_plain:
             return _Recipe([state(function, function)], _itself)
@@ -130,7 +166,7 @@ def _recipe_for(aggregation: Aggregation, schema: Any, has_keys: bool) -> _Recip
         case "mean" if is_plain and (is_number or (pa.types.is_decimal128(kind) and kind.scale >= 0)):
             return _Recipe([state("sum", "sum", as_float=is_number), state("count", "sum")], _mean)
         case "variance" | "stddev" if is_number and skips_nulls and least <= 1 and settings.get("ddof", 0) >= 0:
-            moments = [state(each, "list", as_float=True) for each in ("count", "mean", "variance")]
+            moments = [state(_MOMENTS, "list", as_float=True)]
             return _Recipe(moments, partial(_spread, settings.get("ddof", 0), function == "stddev"))
     return None
 
@@ -162,7 +198,18 @@ class _Combining(NamedTuple):
                 column = table[name].cast(pa.float64(), safe=False) if state.as_float else table[name]
                 inputs = inputs.append_column(f"v{at}", column)
             aggregations.append(state.partial._replace(columns=(f"v{at}",) * len(state.partial.columns)))
-        found = _aggregated(keys, aggregations, inputs).columns
+        if not keys and any(each.function == _MOMENTS for each in aggregations):
+            others = iter(
+                _aggregated([], [it for it in aggregations if it.function != _MOMENTS] or [_ROWS], inputs).columns
+            )
+            found = [
+                _as_one_list(inputs[it.columns[0]]) if it.function == _MOMENTS else next(others) for it in aggregations
+            ]
+        else:
+            listing = [it._replace(function="list") if it.function == _MOMENTS else it for it in aggregations]
+            found = _aggregated(keys, listing, inputs).columns
+        for at, each in enumerate(aggregations, len(keys)):
+            found[at] = _moments_of_values(found[at]) if each.function == _MOMENTS else found[at]
         return pa.Table.from_arrays(
             found if keys else [pa.nulls(1), *found], self.partial_keys + [f"s{at}" for at in own]
         )
@@ -204,7 +251,14 @@ class Grouping(NamedTuple):
     def of(self, parts: Sequence[Part], budget: Budget, *, is_marked: bool) -> list[Part]:
         needed = [*self.keys, *(name for each in self.aggregations for name in each.columns)]
         needed = needed or self.source.names[:1]  # pyarrow does not always keep the rows of a table with no columns.
-        parts = [selected(part, self.source, list(dict.fromkeys(needed))) for part in parts]
+        whole, mixed = list[Part](), list[Part]()
+        for part in parts:
+            has_whole_groups = part.whole_by is not None and part.whole_by.issubset(self.keys)
+            (whole if has_whole_groups else mixed).append(selected(part, self.source, list(dict.fromkeys(needed))))
+        found = [part.then(partial(_aggregated, self.keys, self.aggregations), is_marked=is_marked) for part in whole]
+        return found + (self._across(mixed, budget, is_marked) if mixed else [])
+
+    def _across(self, parts: list[Part], budget: Budget, is_marked: bool) -> list[Part]:
         parts = packed(parts, budget.share(size_of(parts)))
 
         def brought_together(parts: Sequence[Part], keys: list[str]) -> list[Part]:

@@ -55,6 +55,15 @@ class Join(NamedTuple):
     def schema(self) -> Any:
         return self.of(*map(trial_table, self.schemas)).schema
 
+    def result_keys(self) -> frozenset[str] | None:
+        """Returns the columns of the result that have each row's own key, if there are such."""
+        if self.kind == "full outer" and not self.options["coalesce_keys"]:
+            return None
+        # Suffixes may change the names, but all of this side's columns are the result's first or last.
+        side, names = _RIGHT if self.kind.startswith("right") else _LEFT, self.schema().names
+        own = self.schemas[side].names
+        return frozenset(names[own.index(key) - side * len(own)] for key in self.keys[side])
+
     @property
     def pairs_rows(self) -> bool:
         return not self.kind.endswith(("semi", "anti"))
@@ -98,12 +107,11 @@ def joined(join: Join, left: Sequence[Part], right: Sequence[Part], budget: Budg
     if size_of(sides[small]) <= share / 2:
         sides[small] = _measured(sides[small], is_marked)
     if size_of(sides[small]) <= share / 2:
-        grids: list[Grid] = [(sides[0], sides[1])]
-    else:
-        partitions = by_hash(list(map(Side, sides, join.keys)), budget, "join", is_marked=is_marked)
-        share = budget.share(sum(bucket.bytes for partition in partitions for bucket in partition))
-        grids = _grids_of(partitions, share)
-    return _Plan(join, share, is_marked).parts_of(grids)
+        return _Plan(join, share, is_marked).parts_of([(sides[0], sides[1])])[0]
+    partitions = by_hash(list(map(Side, sides, join.keys)), budget, "join", is_marked=is_marked)
+    share = budget.share(sum(bucket.bytes for partition in partitions for bucket in partition))
+    by_grid, keys = _Plan(join, share, is_marked).parts_of(_grids_of(partitions, share)), join.result_keys()
+    return [part._replace(whole_by=keys) if len(parts) == 1 else part for parts in by_grid for part in parts]
 
 
 def _measured(parts: list[Part], is_marked: bool) -> list[Part]:
@@ -133,9 +141,9 @@ class _Plan(NamedTuple):
     share: float
     is_marked: bool
 
-    def parts_of(self, grids: list[Grid]) -> list[Part]:
+    def parts_of(self, grids: list[Grid]) -> list[list[Part]]:
         if not self.join.pairs_rows:
-            return [part for grid in grids for part in self._cells_and_rests(grid, grid)]
+            return list(map(self._cells_and_rests, grids, grids))
         # The larger side of a grid is cut further if its rows would each make many.
         larger = [_LEFT if size_of(left) >= size_of(right) else _RIGHT for left, right in grids]
         repeats = self._most_repeats(grids, larger)
@@ -152,7 +160,7 @@ class _Plan(NamedTuple):
         for at in risky:
             ranges = [each for part in grids[at][larger[at]] for each in _ranges_of(part, *next(found))]
             finer[at] = (ranges, grids[at][1]) if larger[at] == _LEFT else (grids[at][0], ranges)
-        return [part for grid, fine in zip(grids, finer, strict=True) for part in self._cells_and_rests(grid, fine)]
+        return list(map(self._cells_and_rests, grids, finer))
 
     def _marked(self, part: Part) -> Part:
         return part._replace(is_marked=part.is_marked and self.is_marked)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import re
+from functools import partial
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -42,9 +43,13 @@ def is_data(relative_path: str) -> bool:
     return not (is_hidden or name.startswith(("_", ".")) or name.endswith("_$folder$"))
 
 
-def values_in(relative_path: str) -> dict[str, str | None]:
-    pairs = (folder.split("=", 1) for folder in relative_path.split("/")[:-1] if "=" in folder)
-    return {unquote(name): None if value == NULL_IN_PATH else unquote(value) for name, value in pairs}
+def values_in(path: str) -> dict[str, str | None]:
+    pairs = (folder.split("=", 1) for folder in path.split("/")[:-1] if "=" in folder)
+    text_of = partial(unquote, errors="strict")
+    try:
+        return {text_of(name): None if value == NULL_IN_PATH else text_of(value) for name, value in pairs}
+    except UnicodeDecodeError:
+        raise ValueError(f"A Hive folder of {path} has escapes that are not UTF-8. Rename it.") from None
 
 
 def folder_for(name: str, value: str | None) -> str:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import Any, Literal, Unpack
@@ -75,7 +76,7 @@ class Partitions:
         if self._refs is None:
             parts, schema = self._parts_and_schema()
             refs = [part.ref(self._name) for part in parts]
-            self._known = [Part.of(ref, it.rows, it.bytes) for ref, it in zip(refs, parts, strict=True)], schema
+            self._known = [it.kept_as(ref) for ref, it in zip(refs, parts, strict=True)], schema
             self._refs = refs
         return iter(self._refs)
 
@@ -125,7 +126,8 @@ class Partitions:
         check_keys(schema, names)
         parts = whole_keys(parts, names, _budget(), "repartition", is_marked=resume)
         restore = partial(_with_metadata, schema.metadata)
-        return self._of([part.then(restore, is_marked=resume) for part in parts], schema, "repartition")
+        parts = [part.then(restore, is_marked=resume)._replace(whole_by=frozenset(names)) for part in parts]
+        return self._of(parts, schema, "repartition")
 
     def join(
         self,
@@ -182,7 +184,7 @@ class Partitions:
         check_mode(mode)
         parts, schema = self._parts_and_schema()
         writing = Writing.checked(schema, partition_by, options)
-        writing.of(packed(parts, _budget().share(size_of(parts))), *located(path, filesystem), mode)
+        writing.of(packed(parts, _budget().large_share(size_of(parts))), *located(path, filesystem), mode)
 
 
 class GroupBy:
@@ -215,8 +217,13 @@ def read_parquet(
         raise ValueError(f"The columns must be a list of one or more different names, not {columns!r}.")
     if schema is not None and not (isinstance(schema, pa.Schema) and len(schema)):
         raise TypeError(f"The schema must be a pyarrow.Schema with at least one column, not {schema!r}.")
-    paths = [source] if isinstance(source, str | os.PathLike) else source
-    places, wanted = [located(path, filesystem) for path in paths], None if columns is None else list(columns)
+    if isinstance(source, str | os.PathLike):
+        places = [_reading.Place(*located(source, filesystem), "")]
+    else:  # Members of a list may differ in their Hive folders. A URI's query has none.
+        places = [
+            _reading.Place(*located(it, filesystem), re.sub(r"(://.*?)\?.*", r"\1", os.fspath(it))) for it in source
+        ]
+    wanted = None if columns is None else list(columns)
     return Partitions._of(*_reading.planned(places, wanted, schema, _budget(), is_marked=resume), "read_parquet")
 
 

@@ -8,8 +8,8 @@ from __future__ import annotations
 
 import math
 import time
-from collections.abc import Callable, Generator, Iterable, Sequence
-from contextlib import ExitStack, closing
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import ExitStack
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -38,6 +38,8 @@ class Part(NamedTuple):
     is_marked: bool = True
     """Whether a named run may adopt every one of the steps."""
     steps: int = 0
+    whole_by: frozenset[str] | None = None
+    """No other part of its table has a row that equals one of this part's in these columns."""
 
     @staticmethod
     def of(stored: Any, rows: float = 0, size: float = 0) -> Part:
@@ -80,7 +82,10 @@ class Part(NamedTuple):
         return ref
 
     def stored(self, name: str) -> Part:
-        return self if self.step is None else Part.of(self.submit(name), self.rows, self.bytes)
+        return self if self.step is None else self.kept_as(self.submit(name))
+
+    def kept_as(self, ref: ObjectRef[Any]) -> Part:
+        return Part.of(ref, self.rows, self.bytes)._replace(whole_by=self.whole_by)
 
     def shallow(self, name: str) -> Part:
         return self.stored(name) if self.steps > _MOST_STEPS else self
@@ -152,22 +157,25 @@ class Budget(NamedTuple):
 
     def share(self, total: float) -> float:
         """Small tasks keep every CPU busy and work in its cache, but a shuffle's pieces shrink with their square."""
-        for_large_pieces = max(32 << 20, math.sqrt(total * (32 << 10)))
-        return min(self.most, for_large_pieces, max(total / (4 * self.cpus), 1 << 20))
+        return min(self.large_share(total), max(4 << 20, math.sqrt(total * (24 << 10))))
+
+    def large_share(self, total: float) -> float:
+        """This is for tasks whose results are better large, as files are."""
+        return min(self.most, max(total / (4 * self.cpus), 1 << 20))
 
     def too_much(self, total: float) -> float:
         """Beyond this, a partition is worth another pass over its rows."""
         return min(4 * self.share(total), 2 * self.most)
 
 
-def _as_ready(refs: list[ObjectRef[Any]], name: str) -> Generator[list[ObjectRef[Any]], None, None]:
-    """Yields the refs in batches, with a bar if they take long."""
+def await_all(refs: list[ObjectRef[Any]], name: str) -> None:
+    """Raises the first failure, and shows a bar if the refs take long. No value is fetched."""
     pending, began, bar = list(dict.fromkeys(refs)), time.monotonic(), None
     total = len(pending)
     with ExitStack() as stack:
         while pending:
             ready, pending = wait(pending, num_returns=len(pending), timeout=_LOOK_EVERY_S)
-            yield ready
+            get([ref for ref in ready if _native.failure_of(ref)])
             if bar is None and pending and time.monotonic() - began > _PROGRESS_AFTER_S:
                 from treadle._observability.progress_bars import open_bar
 
@@ -176,25 +184,12 @@ def _as_ready(refs: list[ObjectRef[Any]], name: str) -> Generator[list[ObjectRef
                 bar.update(total - len(pending) - bar.n)
 
 
-def await_all(refs: list[ObjectRef[Any]], name: str) -> None:
-    """Raises the first failure, and fetches no value."""
-    with closing(_as_ready(refs, name)) as batches:
-        for ready in batches:
-            get([ref for ref in ready if _native.failure_of(ref)])
-
-
-def each_gathered(refs: list[ObjectRef[Any]], name: str) -> Generator[tuple[int, Any], None, None]:
-    """Yields the place and the result of each of our own tasks as it ends. Leaving early cancels the rest."""
-    places = {ref: place for place, ref in enumerate(refs)}
-    try:
-        with closing(_as_ready(refs, name)) as batches:
-            for ready in batches:
-                yield from zip([places.pop(ref) for ref in ready], get(ready), strict=True)
-    finally:
-        for ref in places:
-            cancel(ref)
-
-
 def gathered(refs: list[ObjectRef[Any]], name: str) -> list[Any]:
-    found = dict(each_gathered(refs, name))
-    return [found[place] for place in range(len(refs))]
+    """Gets the results of our own tasks. One failure, or Ctrl-C, cancels the rest."""
+    try:
+        await_all(refs, name)
+        return get(refs)
+    except BaseException:
+        for ref in refs:
+            cancel(ref)
+        raise

@@ -23,6 +23,16 @@ from treadle.tables._parts import Budget, Part, gathered, runs_of
 from treadle.tables._schemas import Source, conformed, no_rows, unified
 
 _MOST_FOOTERS_FOR_A_TASK = 256
+_INTEGER = "0|-?[1-9][0-9]{0,19}"
+
+
+class Place(NamedTuple):
+    """A file or a folder that the user has named."""
+
+    filesystem: Any
+    path: str
+    above: str
+    """The part of its path whose Hive folders count too."""
 
 
 class _File(NamedTuple):
@@ -72,7 +82,11 @@ class _Read:
             wanted = set(self.schema.names)
             leaves = [at for at, path in enumerate(reader.reader.column_paths) if path[0] in wanted]
             table = reader.reader.read_row_groups(groups, column_indices=leaves, use_threads=False)
-        for name in wanted.intersection(file.values).difference(table.column_names):
+        for name in wanted.intersection(file.values):
+            if name in table.column_names:
+                if table[name].null_count < len(table):
+                    continue
+                table = table.drop_columns([name])
             value = pa.table([pa.array([file.values[name]], pa.string())], [name])
             typed = conformed(pa.schema([self.schema.field(name)]), file.path, value)
             table = table.append_column(name, pa.repeat(typed[name][0], len(table)))
@@ -80,7 +94,7 @@ class _Read:
 
 
 def planned(
-    places: Sequence[tuple[Any, str]], columns: list[str] | None, schema: Any, budget: Budget, *, is_marked: bool
+    places: Sequence[Place], columns: list[str] | None, schema: Any, budget: Budget, *, is_marked: bool
 ) -> tuple[list[Part], Any]:
     """Returns the parts and their schema. Tasks do the looking, since only they need see the files."""
 
@@ -117,14 +131,14 @@ def planned(
     return parts, schema
 
 
-def _files_in(places: Sequence[tuple[Any, str]]) -> list[_File]:
+def _files_in(places: Sequence[Place]) -> list[_File]:
     files = []
-    for filesystem, path in places:
+    for filesystem, path, above in places:
         kind = filesystem.get_file_info(path).type
         if kind == pyarrow.fs.FileType.NotFound:
             raise FileNotFoundError(f"There is no {path} on this node. Name a file, a folder or a list of them.")
         if kind == pyarrow.fs.FileType.File:
-            files.append(_File(filesystem, path, {}))
+            files.append(_File(filesystem, path, values_in(above)))
             continue
         found = [
             it.path for it in filesystem.get_file_info(pyarrow.fs.FileSelector(path, recursive=True)) if it.is_file
@@ -139,7 +153,7 @@ def _files_in(places: Sequence[tuple[Any, str]]) -> list[_File]:
         names = {
             it: posixpath.relpath(f"/{it}".replace("//", "/"), f"/{path}".replace("//", "/")) for it in sorted(found)
         }
-        files += [_File(filesystem, it, values_in(name)) for it, name in names.items() if is_data(name)]
+        files += [_File(filesystem, it, values_in(f"{above}/{name}")) for it, name in names.items() if is_data(name)]
     return files
 
 
@@ -157,7 +171,7 @@ def _footer_of(file: _File, columns: set[str] | None) -> _Footer:
         digest = _digest_of(metadata)
     notes = dict(whole.metadata or {})
     path_types = notes.pop(PATH_TYPES, None)
-    schema = pa.schema([field for field in whole if columns is None or field.name in columns], notes or None)
+    schema = pa.schema([_roomy(it) for it in whole if columns is None or it.name in columns], notes or None)
     leaves = {at: path for at, path in enumerate(paths) if columns is None or path[0] in columns}
     blank, groups = set(schema.names), []
     for group in map(metadata.row_group, range(metadata.num_row_groups)):
@@ -178,6 +192,13 @@ def _footer_of(file: _File, columns: set[str] | None) -> _Footer:
     return _Footer(digest, Source(file.path, schema, frozenset(blank)), path_schema, groups)
 
 
+def _roomy(field: Any) -> Any:
+    """pandas gives each file the narrowest codes for its own categories, and those of all the files may not fit."""
+    if pa.types.is_dictionary(kind := field.type) and kind.index_type.bit_width < 32:
+        return field.with_type(pa.dictionary(pa.int32(), kind.value_type, kind.ordered))
+    return field
+
+
 def _width_of(chunk: Any) -> float:
     """A dictionary hides how long the strings are, so the least and the greatest stand for them all."""
     if chunk.physical_type in ("BYTE_ARRAY", "FIXED_LEN_BYTE_ARRAY"):
@@ -192,6 +213,14 @@ def _sources_of_paths(files: list[_File], footers: list[_Footer], columns: list[
     for name in names:
         schemas = (it for footer in footers for it in (footer.path_types, footer.source.schema) if name in it.names)
         known = list(dict.fromkeys(schema.field(name).type for schema in schemas))
+        known = [kind for kind in known if not pa.types.is_null(kind)]
+        for file, footer in zip(files, footers, strict=True) if any(map(pa.types.is_integer, known)) else ():
+            has_own = name in footer.source.schema.names and name not in footer.source.blank
+            if not has_own and not re.fullmatch(_INTEGER, file.values.get(name) or "0"):
+                raise TypeError(
+                    f"The column {name!r} has integers in some files, but text in the path {file.path}. Give schema= "
+                    "to say which it is."
+                )
         for kind in known or [_type_of({file.values.get(name) for file in files})]:
             yield Source(f"the folders named {name}=", pa.schema({name: kind}), frozenset())
 
@@ -199,5 +228,5 @@ def _sources_of_paths(files: list[_File], footers: list[_Footer], columns: list[
 def _type_of(values: set[str | None]) -> Any:
     """As in pyarrow, integers are `int32`. But a code such as 007 stays text, since it would not be written back so."""
     texts = [value for value in values if value is not None]
-    is_integer = bool(texts) and all(re.fullmatch("0|-?[1-9][0-9]{0,9}", it) and abs(int(it)) < 1 << 31 for it in texts)
+    is_integer = bool(texts) and all(re.fullmatch(_INTEGER, it) and abs(int(it)) < 1 << 31 for it in texts)
     return pa.int32() if is_integer else pa.string()

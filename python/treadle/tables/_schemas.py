@@ -53,12 +53,23 @@ def _wider(one: Any, other: Any) -> Any:
         return one
     if not (pa.types.is_dictionary(one) and pa.types.is_dictionary(other)):
         one, other = _plain(one), _plain(other)
-    is_rounded = [any(map(is_one, (one, other))) for is_one in (pa.types.is_decimal, pa.types.is_floating)]
     try:
         schemas = [pa.schema({"": kind}) for kind in (one, other)]
-        return None if all(is_rounded) else pa.unify_schemas(schemas, promote_options="permissive").types[0]
+        wider = pa.unify_schemas(schemas, promote_options="permissive").types[0]
     except pa.ArrowException:
         return None
+    return None if _is_rounded(one, wider) or _is_rounded(other, wider) else wider
+
+
+def _is_rounded(kind: Any, wider: Any) -> bool:
+    """pyarrow turns a decimal into a float without checking that it stays the same."""
+    kind, wider = _plain(kind), _plain(wider)
+    if pa.types.is_decimal(kind):
+        return bool(pa.types.is_floating(wider))
+    if pa.types.is_map(kind):
+        return _is_rounded(kind.key_type, wider.key_type) or _is_rounded(kind.item_type, wider.item_type)
+    places = kind.names if pa.types.is_struct(kind) else range(kind.num_fields)
+    return any(_is_rounded(kind.field(at).type, wider.field(at).type) for at in places)
 
 
 def _plain(kind: Any) -> Any:

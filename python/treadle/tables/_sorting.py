@@ -18,9 +18,11 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from treadle._objects.operations import put
-from treadle.tables._cutting import Partitioned, by_row
+from treadle.exceptions import UnsupportedError
+from treadle.tables._cutting import Partitioned, by_bounds, by_row
 from treadle.tables._exchange import Exchange, count_for, noted
 from treadle.tables._parts import Budget, Part, concatenated, gathered, packed, runs_of, selected, size_of
+from treadle.tables._ranks import Ranks, ranks_of, rough_order, tells_all
 from treadle.tables._schemas import decoded, names_of, trial_table
 
 # With this many samples for each range, few ranges are a third larger than their share.
@@ -37,6 +39,10 @@ class Sorting(NamedTuple):
         keys = [(sorting, "ascending")] if isinstance(sorting, str) else list(sorting)
         trial_table(schema).sort_by(keys, **options)
         names_of([key[0] for key in keys], schema, "keys")
+        # pyarrow may take other spellings too, which the ranks would misread.
+        for way in [*(way for key in keys for way in key[1:]), options.get("null_placement") or "at_end"]:
+            if way not in ("ascending", "descending", "at_start", "at_end"):
+                raise UnsupportedError(f'Write "ascending", "descending", "at_start" or "at_end", not {way!r}.')
         return Sorting(schema, list(map(tuple, keys)), options)
 
     @property
@@ -46,8 +52,17 @@ class Sorting(NamedTuple):
     def keys_of(self, table: Any) -> Any:
         return pa.Table.from_arrays([decoded(table[name]) for name in self.names], self.names)
 
-    def order(self, keys: Any) -> Any:
-        return pc.sort_indices(keys.combine_chunks(), options=pc.SortOptions(self.keys, **self.options))
+    def _ranks(self, keys: Any) -> Ranks:
+        _, order, *placement = self.keys[0]
+        nulls = self.options.get("null_placement") or (placement or ["at_end"])[0]
+        return ranks_of(keys.column(0), is_descending=order == "descending", has_nulls_first=nulls == "at_start")
+
+    def order(self, keys: Any) -> NDArray[np.intp]:
+        rows, tied = rough_order(self._ranks(keys), are_exact=len(keys.columns) == 1 and tells_all(keys.column(0)))
+        if len(tied):
+            options = pc.SortOptions(self.keys, **self.options)
+            rows[tied] = rows[tied][pc.sort_indices(keys.take(rows[tied]).combine_chunks(), options=options).to_numpy()]
+        return rows
 
     def sort(self, table: Any) -> Any:
         return table.take(self.order(self.keys_of(table))).replace_schema_metadata(self.schema.metadata)
@@ -57,25 +72,31 @@ class Sorting(NamedTuple):
         rows = np.sort(np.random.default_rng(seed).integers(len(table) or 1, size=min(count, len(table))))
         return self.keys_of(table.select(self.names).take(rows)), len(table)
 
-    def with_sample(self, count: int, seed: int, table: Any) -> tuple[Any, Any]:
-        return table, self.sample(count, seed, table)
+    def with_sample(self, count: int, seed: int, table: Any) -> Partitioned[Any]:
+        whole = by_bounds(table, [0, len(table)])
+        return Partitioned(whole.table, whole.bounds, self.sample(count, seed, whole.table))
 
     def bounds(self, samples: list[tuple[Any, int]], count: int) -> tuple[Any, NDArray[np.int64]]:
         """Returns the keys of each bound, and the first part whose rows with those keys come after it."""
         keys, taken = pa.concat_tables(table for table, _ in samples), [len(table) for table, _ in samples]
-        order = self.order(keys).to_numpy()
+        order = self.order(keys)
         weights = np.cumsum(np.repeat([rows / max(len(table), 1) for table, rows in samples], taken)[order])
         chosen = order[np.searchsorted(weights, weights[-1] * np.arange(1, count) / count)] if len(keys) else order
         return keys.take(chosen), np.repeat(np.arange(len(samples)), taken)[chosen]
 
     def cut(self, number: int, count: int, table: Any, bounds: tuple[Any, NDArray[np.int64]]) -> Partitioned[Any]:
         keys, parts = bounds
-        before, after = keys.filter(parts <= number), keys.filter(parts > number)
-        order = self.order(pa.concat_tables([before, self.keys_of(table), after])).to_numpy()
-        is_bound = (order < len(before)) | (order >= len(before) + len(table))
-        ranges = np.empty(len(order), np.uint32)
-        ranges[order] = np.cumsum(is_bound, dtype=np.uint32)
-        return noted(by_row(table, ranges[len(before) : len(before) + len(table)], count))
+        own = self.keys_of(table)
+        edges, ranks = self._ranks(keys), self._ranks(own)
+        ranges = np.searchsorted(edges, ranks)
+        if len(edges) and len(tied := np.flatnonzero(edges.take(ranges, mode="clip") == ranks)):
+            # A stable sort of these rows among the bounds shows how many bounds come before each.
+            before, after = keys.filter(parts <= number), keys.filter(parts > number)
+            order = self.order(pa.concat_tables([before, own.take(tied), after]))
+            passed = np.empty_like(order)
+            passed[order] = np.cumsum((order < len(before)) | (order >= len(before) + len(tied)))
+            ranges[tied] = passed[len(before) : len(before) + len(tied)]
+        return noted(by_row(table, ranges, count))
 
     def of(self, parts: Sequence[Part], budget: Budget, *, is_marked: bool) -> list[Part]:
         total = size_of(parts)

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import datetime
 import os
 import posixpath
-import time
+import re
 import uuid
 from collections.abc import Iterator, Sequence
 from functools import partial
@@ -28,9 +29,11 @@ from treadle._output.staging import Batch, Staging
 from treadle.exceptions import UnsupportedError
 from treadle.tables._cutting import by_row
 from treadle.tables._locations import PATH_TYPES, folder_for, is_data
-from treadle.tables._parts import Part, each_gathered
+from treadle.tables._parts import Part, gathered
+from treadle.tables._ranks import OFFSET_BYTES
 from treadle.tables._schemas import decoded, names_of, no_rows
 
+_SAMPLE_ROWS = 2048
 _MODES = ("error", "append", "overwrite")
 # These describe the files beside them, so they would mislead a reader once those have gone.
 _SUMMARIES = ("_metadata", "_common_metadata")
@@ -63,19 +66,20 @@ class Writing(NamedTuple):
             raise UnsupportedError(f"write_parquet() does not take {refused.pop()}=.")
         notes = {PATH_TYPES: base64.b64encode(in_paths.serialize())} if names else {}
         writing = Writing(pa.schema(fields, (source.metadata or {}) | notes), names, options)
-        writing._write(no_rows(source), pa.BufferOutputStream())
+        writing._write(no_rows(source), pa.BufferOutputStream(), options)
         return writing
 
     def stage(self, folder: Folder, name: str, is_first: bool, table: Any) -> tuple[Any, Any]:
         """The first part's file is written even without rows, to keep the schema."""
+        options = {"use_dictionary": _worth_dictionaries(table.select(self.schema.names))} | self.options
         with Attempt() as attempt:
             for folders, rows in self._by_folder(table) if len(table) or (is_first and not self.partition_by) else ():
-                self._write(rows, attempt.open(folder, posixpath.join(folder.path, *folders, name)))
-        return (attempt.staged, attempt.size), attempt.contents
+                self._write(rows, attempt.open(folder, posixpath.join(folder.path, *folders, name)), options)
+        return attempt.staged, attempt.contents
 
-    def _write(self, table: Any, file: Any) -> None:
+    def _write(self, table: Any, file: Any, options: dict[str, Any]) -> None:
         own = pa.Table.from_arrays(table.select(self.schema.names).columns, schema=self.schema)
-        pq.write_table(own, file, **self.options)
+        pq.write_table(own, file, **options)
 
     def _by_folder(self, table: Any) -> Iterator[tuple[list[str], Any]]:
         if not self.partition_by:
@@ -92,7 +96,7 @@ class Writing(NamedTuple):
         pieces = by_row(table, numbers, count)
         for start, end in pairwise(pieces.bounds):
             if rows := pieces.table.slice(start, end - start):
-                texts = [decoded(rows[name][:1]).cast(pa.string())[0].as_py() for name in self.partition_by]
+                texts = [_text_of(name, decoded(rows[name][:1])) for name in self.partition_by]
                 yield list(map(folder_for, self.partition_by, texts)), rows
 
     def of(self, parts: Sequence[Part], filesystem: Any, path: str, mode: str) -> None:
@@ -103,21 +107,24 @@ class Writing(NamedTuple):
             def check_that_files_may_be_added() -> None:
                 if mode != "overwrite":
                     marking.will_add()
+                elif folder.is_local and (links := staging.look(folder, _linked_folders_in, folder.path)):
+                    raise UnsupportedError(
+                        f"{links[0]} is a link to a folder, whose files may be another table's too. Remove the link, "
+                        "and overwrite again."
+                    )
                 if mode == "error" and (found := staging.look(folder, _data_in, folder)):
                     raise FileExistsError(f'{path} has {found[0]} already. Give mode="append" or mode="overwrite".')
 
             check_that_files_may_be_added()
             # Files are read in the order of their names, which is so that of the writes and then of the parts.
-            write = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:16]}"
+            write = f"{datetime.datetime.now(datetime.UTC):%Y%m%dT%H%M%S%f}-{uuid.uuid4().hex[:16]}"
             steps = [partial(self.stage, folder, f"{write}-{at:06}.parquet", not at) for at in range(len(parts))]
             tasks = [
                 it.then(step, is_marked=False).submit("write_parquet", 2) for it, step in zip(parts, steps, strict=True)
             ]
-            staged, contents = [task[0] for task in tasks], {at: task[1] for at, task in enumerate(tasks)}
-            del tasks
-            with contextlib.closing(each_gathered(staged, "write_parquet")) as finished:
-                batches = [staging.hold(Batch(files, contents.pop(at)), size) for at, (files, size) in finished]
-            batches = [batch for batch in batches if batch.files]
+            # The files wait in the stores, which spill them. Setting them aside would pass them all through here.
+            staged = gathered([files for files, _ in tasks], "write_parquet")
+            batches = [Batch(files, contents) for files, (_, contents) in zip(staged, tasks, strict=True) if files]
             check_that_files_may_be_added()
             if mode == "overwrite":
                 staging.shut_out_all_others(folder)
@@ -129,6 +136,26 @@ class Writing(NamedTuple):
                 staging.commit([Batch([StagedRemoval(folder, it) for it in old], put([]))])
                 if folder.is_local:
                     staging.look(folder, _remove_emptied, folder.path, old)
+
+
+def _text_of(name: str, value: Any) -> str | None:
+    text: str | None = value.cast(pa.string())[0].as_py()
+    if text and pa.types.is_date(value.type) and not re.fullmatch(r"\d{4}-\d\d-\d\d", text):
+        raise ValueError(f"The column {name!r} has the date {text}, which could not be read from a folder's name.")
+    return text
+
+
+def _worth_dictionaries(table: Any) -> list[str] | bool:
+    """A dictionary of values that hardly repeat takes most of the writer's time, and makes the file larger."""
+    if len(table) < _SAMPLE_ROWS or not all(map(_is_plain, table.schema.types)):
+        return True
+    window = table.slice(0, 16 * _SAMPLE_ROWS)  # `take` would join the chunks of the whole table.
+    sample = window.take(np.random.default_rng(0).choice(len(window), _SAMPLE_ROWS, replace=False))
+    return [name for name in table.column_names if len(sample[name].unique()) < 0.99 * _SAMPLE_ROWS]
+
+
+def _is_plain(kind: Any) -> bool:
+    return bool(pa.types.is_primitive(kind) or pa.types.is_decimal(kind) or str(kind) in OFFSET_BYTES)
 
 
 def check_mode(mode: object) -> None:
@@ -151,6 +178,11 @@ def _data_in(folder: Folder) -> list[str]:
     start = f"{folder.fs._strip_protocol(folder.path).rstrip('/')}/"
     names = {path: path.removeprefix(start) for path in folder.fs.find(start) if not path.endswith("/")}
     return [path for path, name in names.items() if path.startswith(start) and (is_data(name) or name in _SUMMARIES)]
+
+
+def _linked_folders_in(top: str) -> list[str]:
+    paths = (os.path.join(parent, name) for parent, folders, _ in os.walk(top) for name in folders)
+    return [path for path in paths if os.path.islink(path) and is_data(f"{os.path.relpath(path, top)}/file")]
 
 
 def _remove_emptied(top: str, removed: list[str]) -> None:

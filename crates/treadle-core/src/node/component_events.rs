@@ -57,6 +57,7 @@ impl Node {
 
     fn on_replicator_event(&mut self, event: ReplicatorEvent) {
         match event {
+            ReplicatorEvent::ResultQueued(attempt_id) => self.executor.on_result_queued(&mut self.ctx, attempt_id),
             ReplicatorEvent::CommitEnded(attempt_id, result) => {
                 self.replicator.report_shape(&mut self.ctx, attempt_id);
                 self.executor.on_commit_ended(&mut self.ctx, attempt_id, result);

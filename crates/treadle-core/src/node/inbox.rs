@@ -122,6 +122,7 @@ impl Node {
             cluster.on_round_trip(ctx, link);
         }
         if let Endpoint::Node(node) = link {
+            cluster.on_heard(ctx, node);
             router.note_heard(ctx, node);
         }
         match (frame, link) {
@@ -307,6 +308,7 @@ impl Node {
             OwnerToNode::KeepReplicasOn(nodes) => {
                 executor.job_of(owner).into_iter().for_each(|job| replicator.set_node_set(job, nodes.clone()));
             }
+            OwnerToNode::FlushResult(attempt_id) => replicator.flush_result(attempt_id),
             OwnerToNode::PlanStage { pieces, plan } => {
                 replicator.plan_stage(ctx, cluster.peers_mut(), store, (owner, pieces), plan)
             }
@@ -366,6 +368,9 @@ impl Node {
 
     fn on_node_message(&mut self, node: NodeId, message: NodeToNode) {
         let Self { ctx, cluster, store, reader, replicator, drain, .. } = self;
+        if let NodeToNode::Push { is_amid_batch, .. } = message {
+            replicator.follow_batch(ctx, node, is_amid_batch);
+        }
         match message {
             NodeToNode::Join(state) => cluster.on_join(ctx, state),
             NodeToNode::Welcome(updates) => cluster.on_welcome(ctx, node, updates),

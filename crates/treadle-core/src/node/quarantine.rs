@@ -107,7 +107,9 @@ impl Ward {
     }
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers, replicator: &mut Replicator, executor: &mut Executor) {
-        self.warned_by.retain(|&sibling, _| peers.health(ctx, sibling) < Health::GivenUp);
+        // A sibling that has been given up on may yet hear this node, and would wait for its answer without end.
+        let forgotten_from = |warning: &Option<_>| if warning.is_some() { Health::Dead } else { Health::GivenUp };
+        self.warned_by.retain(|&sibling, warning| peers.health(ctx, sibling) < forgotten_from(warning));
         self.warned_by.keys().for_each(|&sibling| peers.watch(ctx, sibling));
         if self.has_running_work {
             self.actors.retain(|&constructor, (probation, since)| {
@@ -127,5 +129,28 @@ impl Ward {
 fn send(ctx: &mut Context, sibling: NodeId, message: SiblingMessage) {
     if !ctx.is_dead(sibling) {
         ctx.send_to_node(sibling, NodeToNode::Sibling(message));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::testing::{cluster_with, node, sent_to_nodes, wait};
+    use crate::protocol::timing::TICK;
+
+    #[test]
+    fn a_warning_is_answered_although_its_sender_has_been_given_up_on() {
+        let (sibling, id) = (NodeId::new(0, 1), RequestId(1));
+        let (mut ctx, mut cluster) = cluster_with([sibling, node(1)]);
+        while cluster.peers().health(&ctx, sibling) < Health::GivenUp {
+            cluster.peers_mut().watch(&ctx, sibling);
+            wait(&mut ctx, TICK);
+            cluster.run_failure_detector(&mut ctx, |_| false);
+        }
+        let (mut ward, mut executor) = (Ward::default(), Executor::new(ctx.member()));
+        ward.on_message(sibling, SiblingMessage::Warning(id));
+        ward.tick(&mut ctx, cluster.peers_mut(), &mut Replicator::default(), &mut executor);
+        let is_answer = |(_, it): &(_, NodeToNode)| matches!(it, NodeToNode::Sibling(SiblingMessage::Secured(_)));
+        assert!(sent_to_nodes(&mut ctx).iter().any(is_answer));
     }
 }

@@ -41,6 +41,8 @@ steps! {
         Pipeline,
         FeedActors,
         Backpressure,
+        /// This comes after `GrantSlots`, so that a CPU that is between two tasks does not seem idle.
+        Outboxes,
         NodeSets,
         Gossip,
         Subscriptions,
@@ -161,6 +163,11 @@ impl Node {
             Work::Pipeline => executor.pipeline_tasks(ctx),
             Work::FeedActors => executor.feed_actors(ctx),
             Work::Backpressure => executor.signal_backpressure(ctx),
+            Work::Outboxes if replicator.has_queued_pushes() => {
+                let (is_open, has_tasks) = (!executor.is_busy_making(ctx), |stage| executor.has_tasks_of(stage));
+                replicator.send_batches(ctx, store, is_open, has_tasks)
+            }
+            Work::Outboxes => {}
             Work::NodeSets => sharing.send_node_sets(ctx, cluster.peers()),
             Work::Gossip => {
                 cluster.publish_catching_up(ctx, replicator.is_catching_up());
@@ -196,6 +203,7 @@ impl Node {
             Work::Pipeline => now_if(self.executor.may_have_tasks_to_pipeline()),
             Work::FeedActors => now_if(self.executor.has_actors_to_feed(&self.ctx)),
             Work::Backpressure => self.executor.backpressure_due_at(),
+            Work::Outboxes => now_if(self.replicator.has_batches_to_send()),
             Work::NodeSets => self.sharing.node_sets_due_at(),
             Work::Gossip => self.cluster.gossip_due_at(self.ctx.now()),
             Work::Subscriptions => now_if(self.subscriptions.has_unsent()),
@@ -250,6 +258,8 @@ impl Node {
             Periodic::Pushes => {
                 replicator.resume_stalled_commits(ctx, cluster.peers_mut(), store);
                 replicator.review_pushes(ctx, cluster.peers_mut(), store);
+                replicator.tick_outboxes(ctx);
+                executor.review_outboxes(now, replicator.unsent_results(), replicator.are_outboxes_behind());
             }
             Periodic::Pulls => reader.review_pulls(ctx, cluster.peers_mut(), store),
             Periodic::Credit => store.review_credit(ctx, cluster.peers_mut()),
@@ -294,7 +304,7 @@ impl Node {
     fn needs_punctual_ticks(&self, step: Periodic) -> bool {
         let peers = self.cluster.peers();
         match step {
-            Periodic::Retransmission => self.ctx.transport.needs_ticks(),
+            Periodic::Retransmission => self.ctx.transport.peers_needing_ticks().any(|it| !peers.is_dormant(it)),
             Periodic::LinkTests => !peers.transfer_monitor().is_idle(),
             Periodic::Store => !self.store.parts().is_empty(),
             Periodic::Pushes => self.replicator.has_commits(),
@@ -304,7 +314,9 @@ impl Node {
             Periodic::Quarantine => self.ward.is_exposed(),
             Periodic::Drain => peers.is_leaving(),
             Periodic::FallbackPaths => self.router.has_fallback_paths_to_review(),
-            Periodic::Probes => self.router.has_probes_to_send() || peers.detector().unhealthy().next().is_some(),
+            Periodic::Probes => {
+                self.router.has_probes_to_send() || peers.detector().unhealthy().any(|(it, _)| !peers.is_dormant(it))
+            }
             // These steps are urgent only while a job, a process or an unhealthy peer keeps the ticks punctual anyway.
             Periodic::SpeedMonitor
             | Periodic::Expiry

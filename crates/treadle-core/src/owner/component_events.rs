@@ -49,6 +49,7 @@ impl Owner {
                 Watcher::CompletionQueue { queue, .. } => ctx.is_open(OperationId(queue.into())),
                 Watcher::Subscriber(_) | Watcher::Heirs | Watcher::Candidates => true,
             }),
+            ObjectEvent::Awaited(id) => tasks.flush_result(ctx, id),
             ObjectEvent::ReadMissed(id) => recovery.on_read_missed(ctx, objects, placement, tasks, id),
             ObjectEvent::InputListReleased(list) => tasks.on_input_list_released(ctx, objects, list),
             ObjectEvent::StandbyRecordAdded(id) => inheritance.on_standby_record_added(ctx, id),

@@ -160,6 +160,7 @@ impl Owner {
             }
             WorkerThawed(attempt_id) => tasks.on_worker_thawed(ctx, objects, placement, attempt_id),
             InputsUnread { attempt_id, positions } => tasks.on_inputs_unread(attempt_id, positions),
+            ResultQueued { attempt_id, took } => tasks.on_result_queued(ctx, objects, placement, attempt_id, took),
             ResultStalled(attempt_id) => tasks.on_result_stalled(ctx, objects, placement, attempt_id),
             AttemptRestarted(attempt_id, worker) => tasks.on_attempt_restarted(ctx, attempt_id, worker),
             KilledForMemory { attempt_id, after, reason } => {

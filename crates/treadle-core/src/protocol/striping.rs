@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::ids::NodeId;
+use crate::protocol::ids::{NodeId, OwnerId};
 use crate::protocol::segment::Contents;
 
 /// A result with fewer pieces than this is not worth striping, and goes whole to one node.
@@ -18,6 +18,9 @@ pub const STRIPE_FROM_PIECES: u32 = 4;
 const LARGE_FROM_MEANS: u64 = 3;
 /// A result reports this many of its largest pieces at most.
 const MOST_LARGE_PIECES: usize = 128;
+
+/// A stage is named by its owner, and by the number of pieces in each of its results.
+pub(crate) type StageId = (OwnerId, u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stripe {

@@ -58,6 +58,10 @@ pub const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 /// A node that has been silent for this long no longer counts against the observer's local health.
 pub const IGNORE_IN_LOCAL_HEALTH_AFTER: Duration = Duration::from_secs(60);
+/// A node that is listed as silent, and has not been heard for this long, is looked for only in its turn. Every waiter has its error by then.
+pub const VANISHED_AFTER: Duration = PROMISED_LIMIT;
+/// How long such a turn lasts, which is enough to find a fallback path and to probe over it.
+pub const LOOK_FOR_A_VANISHED_NODE_FOR: Duration = Duration::from_secs(2);
 /// The longest time from an endpoint's falling silent until a process that depends on it hears that it is given up on,
 /// whichever packets are dropped. It adds up the process's next watch request, its node's next tick, the fixed wait,
 /// and the tick that ends the wait.
@@ -70,6 +74,38 @@ const _: () =
 // A frozen worker's idempotent task is started again within 6 s, even if the worker froze while it was idle.
 const _: () = assert!(fit_within(&[PROBE_EVERY, TICK, SUSPECT_AFTER, TICK], Duration::from_secs(6)));
 const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
+
+// A node with a crowd of peers. Whatever a process waits for is probed and given up on as above, so no deadline changes.
+
+/// A peer that is sent no heartbeats is expected to be heard this long after it last was, when it has answered a probe.
+pub const NEXT_PROBE_WITHIN: Duration = PROBE_EVERY.saturating_add(TICK);
+/// However long a link has stalled before its peer's first heartbeat, only this much counts against it.
+pub const FIRST_STALL_COUNTS_FOR: Duration = LINK_SAMPLE_PERIOD;
+/// Nodes that were lost within this time of each other may have been each other's only neighbours.
+pub const LOSSES_ARE_ONE_WAVE_WITHIN: Duration = SUSPECT_AFTER.saturating_mul(2);
+/// What is allowed for urgent news to reach every node: ten hops, each behind the batch before it.
+const GOSSIP_SPREADS_WITHIN: Duration = Duration::from_millis(500);
+/// How long a node of a large cluster holds an acknowledgement, in case a reply can carry it.
+pub const ACKNOWLEDGE_IN_A_CROWD_WITHIN: Duration = HEARTBEAT_INTERVAL;
+/// Replaces [`ACKNOWLEDGE_REPLIES_WITHIN`] there, because a node has bulk data for each of its peers only that often.
+pub const ACKNOWLEDGE_REPLIES_IN_A_CROWD_WITHIN: Duration = Duration::from_secs(15);
+// A held acknowledgement provokes no probe, and makes no deadline late.
+const _: () = assert!(fit_within(&[TICK, ACKNOWLEDGE_IN_A_CROWD_WITHIN, TICK, TICK], PROBE_EVERY));
+const _: () = assert!(fit_within(&[Duration::from_secs(29), ACKNOWLEDGE_IN_A_CROWD_WITHIN, TICK], PROMISED_LIMIT));
+// A peer that only this node cannot reach is pinged before it is suspect, and is then found through a relay in time.
+const _: () = assert!(fit_within(&[NEXT_PROBE_WITHIN, LATE_AFTER, TICK, SUSPECT_AFTER], SUSPECT_AT_THE_LATEST));
+const _: () = assert!(fit_within(&[SUSPECT_AT_THE_LATEST, TICK, CONNECT_LIMIT, SEARCH_TAKES], GIVE_UP_AFTER));
+// The repair for a trusted holder is due in time even if no doubt is passed on: its neighbours list it as silent, and it is
+// then suspect here, which together count as giving up.
+const _: () = assert!(fit_within(
+    &[GIVE_UP_AFTER, TICK, GOSSIP_SPREADS_WITHIN, TICK, SUSPECT_AT_THE_LATEST, TICK, RETRY_REPAIR_AFTER, TICK],
+    PROMISED_LIMIT
+));
+// If its neighbours were lost with it, they are listed as silent, and it is then watched as if its probe were due.
+const _: () = assert!(fit_within(
+    &[GIVE_UP_AFTER, TICK, GOSSIP_SPREADS_WITHIN, TICK, GIVE_UP_AFTER.saturating_sub(PROBE_EVERY), TICK, TICK],
+    PROMISED_LIMIT
+));
 
 // Joining.
 
@@ -500,6 +536,16 @@ pub const LONGEST_PAUSE_IN_A_STAGE: Duration = Duration::from_secs(2);
 /// The longest that a node holds a result back for its stage to be mapped.
 pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
 const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));
+/// The longest that a busy node holds a stripe back, for later results to fill its batch.
+pub const HOLD_STRIPES_FOR: Duration = Duration::from_secs(5);
+/// A stage that has had no task on a node for this long is taken to have ended there, although other stages go on.
+pub const STAGE_PAUSES_FOR: Duration = Duration::from_millis(500);
+/// A batch that is answered within this time costs no heartbeat. If none is, they all give up their places in flight.
+pub const BATCH_STALLS_AFTER: Duration = Duration::from_millis(500);
+/// A node that has other work waits this long for a batch's answer, before that sink may be passed over.
+pub const BEAR_WITH_SINK_FOR: Duration = Duration::from_secs(4);
+/// A node whose outboxes have had a result for this long makes few more until it has caught up.
+pub const OUTBOXES_ARE_BEHIND_AFTER: Duration = HOLD_STRIPES_FOR.saturating_mul(2);
 /// A node that takes a stripe within this time of most others is not late.
 pub const STRIPE_IS_LATE_AFTER: Duration = Duration::from_millis(20);
 /// A node that is this late with a stripe holds up the stripe's maker.

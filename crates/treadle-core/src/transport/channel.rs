@@ -16,7 +16,10 @@ use crate::protocol::message::Message;
 use crate::protocol::portion::{Joined, LARGEST_WHOLE_BYTES, PartialValue, Portion};
 use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ACKNOWLEDGE_REPLIES_WITHIN, HEARTBEAT_INTERVAL, LONGEST_PROBE_BACKOFF};
+use crate::protocol::timing::{
+    ACKNOWLEDGE_IN_A_CROWD_WITHIN, ACKNOWLEDGE_REPLIES_IN_A_CROWD_WITHIN, ACKNOWLEDGE_REPLIES_WITHIN,
+    HEARTBEAT_INTERVAL, LONGEST_PROBE_BACKOFF, PROBE_EVERY,
+};
 use crate::protocol::wire::ON_THE_HEAP;
 
 /// The flow-control window. No new packet is sent while this many bytes are unacknowledged.
@@ -34,6 +37,8 @@ pub(crate) struct Channel {
     scale: Scale,
     is_to_own_worker: bool,
     is_bulk: bool,
+    /// See [`super::Transport::set_unhurried`].
+    pub is_unhurried: bool,
     /// The messages that have not been put in a packet yet, each with its weight. A withdrawn one leaves its weight.
     waiting: VecDeque<(Option<Message>, usize)>,
     waiting_bytes: usize,
@@ -60,8 +65,10 @@ pub(crate) struct Channel {
     received: u64,
     /// The weight of the packets that have arrived since the last acknowledgement was sent, including duplicates.
     bytes_to_acknowledge: usize,
-    /// No tick acknowledges them before this time. It is in the future only while they are all replies.
+    /// No tick acknowledges them before this time.
     acknowledge_at: Time,
+    /// They are not all replies, so the peer soon probes if no acknowledgement arrives.
+    is_acknowledgement_awaited: bool,
     /// The sequence number of the missing packet that this end has already asked for.
     gap_reported: Option<u64>,
     /// The large message whose portions are arriving.
@@ -125,6 +132,25 @@ impl Channel {
         (self.probe_backoff, self.next_probe_at) = Default::default();
     }
 
+    /// A link or a route has changed, and the old one may have lost packets. That is the only way to lose any, so an unhurried
+    /// channel need hurry only now.
+    pub fn probe_soon(&mut self) {
+        self.forget_probes();
+        if self.is_unhurried {
+            self.quiet_since = self.quiet_since.earlier_by(self.probe_after() - HEARTBEAT_INTERVAL);
+        }
+    }
+
+    fn acknowledge_replies_within(&self) -> Duration {
+        if self.is_unhurried { ACKNOWLEDGE_REPLIES_IN_A_CROWD_WITHIN } else { ACKNOWLEDGE_REPLIES_WITHIN }
+    }
+
+    /// How long this end waits for an acknowledgement before it probes.
+    fn probe_after(&self) -> Duration {
+        let usual = if self.is_unhurried { PROBE_EVERY } else { HEARTBEAT_INTERVAL };
+        if self.awaits_only_late_acknowledgements() { usual + self.acknowledge_replies_within() } else { usual }
+    }
+
     /// Makes the next flush retransmit every unacknowledged packet. Call this when the route has changed, since the
     /// packets on the old route may be lost.
     pub fn resend(&mut self) {
@@ -147,7 +173,7 @@ impl Channel {
     }
 
     pub fn could_carry_reply(&self) -> bool {
-        self.bytes_to_acknowledge > 0 && self.are_all_replies(self.undelivered_messages())
+        self.is_acknowledgement_awaited && self.are_all_replies(self.undelivered_messages())
     }
 
     fn are_all_replies<'m>(&self, messages: impl IntoIterator<Item = &'m Message>) -> bool {
@@ -218,8 +244,7 @@ impl Channel {
 
     pub fn tick(&mut self, now: Time) {
         self.acknowledge_due |= self.bytes_to_acknowledge > 0 && now >= self.acknowledge_at;
-        let leeway = if self.awaits_only_late_acknowledgements() { ACKNOWLEDGE_REPLIES_WITHIN } else { Duration::ZERO };
-        if !self.in_flight.is_empty() && now - self.quiet_since >= HEARTBEAT_INTERVAL + leeway {
+        if !self.in_flight.is_empty() && now - self.quiet_since >= self.probe_after() {
             self.quiet_since = now;
             self.probe(now);
         }
@@ -254,8 +279,12 @@ impl Channel {
             self.forget_probes();
         }
         match &packet.messages {
-            Some(messages) if !self.is_in_no_hurry(messages) => self.acknowledge_at = now,
-            Some(_) if self.bytes_to_acknowledge == 0 => self.acknowledge_at = now + ACKNOWLEDGE_REPLIES_WITHIN,
+            Some(_) if self.is_acknowledgement_awaited => {}
+            Some(messages) if !self.is_in_no_hurry(messages) => {
+                self.is_acknowledgement_awaited = true;
+                self.acknowledge_at = if self.is_unhurried { now + ACKNOWLEDGE_IN_A_CROWD_WITHIN } else { now };
+            }
+            Some(_) if self.bytes_to_acknowledge == 0 => self.acknowledge_at = now + self.acknowledge_replies_within(),
             _ => {}
         }
         // A packet whose messages were all withdrawn must be acknowledged too.
@@ -315,7 +344,7 @@ impl Channel {
         if let Some(last) = out.last_mut().filter(|last| last.only_acknowledges_bulk_data()) {
             last.sequence = 0;
         }
-        (self.bytes_to_acknowledge, self.acknowledge_due) = (0, false);
+        (self.bytes_to_acknowledge, self.acknowledge_due, self.is_acknowledgement_awaited) = (0, false, false);
     }
 
     /// Panics if the channel's accounting disagrees with its queues, or its window is overdrawn.

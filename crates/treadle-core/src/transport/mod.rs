@@ -34,6 +34,7 @@ pub(crate) struct Transport {
     /// The channels that are waiting for an acknowledgement, or that owe one.
     needing_ticks: Set<(Endpoint, Lane)>,
     dead: Tombstones,
+    is_unhurried: bool,
     pub scale: Scale,
     pub messages_sent: u64,
     pub packets_sent: u64,
@@ -49,7 +50,17 @@ pub(crate) struct Receipt {
 impl Transport {
     pub fn new(me: Endpoint) -> Self {
         let (channels, dirty, needing_ticks, dead) = Default::default();
-        Self { me, channels, dirty, needing_ticks, dead, scale: Scale::default(), messages_sent: 0, packets_sent: 0 }
+        Self {
+            me,
+            channels,
+            dirty,
+            needing_ticks,
+            dead,
+            is_unhurried: false,
+            scale: Scale::default(),
+            messages_sent: 0,
+            packets_sent: 0,
+        }
     }
 
     /// Returns a channel, which is created if necessary and is marked dirty. Returns `None` if the peer is dead.
@@ -60,7 +71,16 @@ impl Transport {
         if self.dirty.last() != Some(&(peer, lane)) {
             self.dirty.push((peer, lane));
         }
-        Some(self.channels.entry((peer, lane)).or_insert_with(|| Channel::new(self.scale, (self.me, peer, lane))))
+        let channel =
+            self.channels.entry((peer, lane)).or_insert_with(|| Channel::new(self.scale, (self.me, peer, lane)));
+        channel.is_unhurried = self.is_unhurried && matches!(peer, Endpoint::Node(_));
+        Some(channel)
+    }
+
+    /// Has the channels to other nodes wait longer before they send a packet only to acknowledge or to probe. A node of a large
+    /// cluster exchanges little with each peer, so such packets would be as many as those with messages.
+    pub fn set_unhurried(&mut self, is_unhurried: bool) {
+        self.is_unhurried = is_unhurried;
     }
 
     /// Queues a message, which leaves with the next `flush` for which the channel has credit.
@@ -79,6 +99,14 @@ impl Transport {
     pub fn send_in_bulk(&mut self, to: Endpoint, message: Message) {
         let weight = message.weight();
         self.send_on(to, Lane::Bulk, message, weight);
+    }
+
+    /// Queues messages that may be overtaken, but not by each other. They take the lane that one message of their weight would.
+    pub fn send_together(&mut self, to: Endpoint, messages: Vec<Message>) {
+        let is_bulk = messages.iter().map(Message::weight).sum::<usize>() >= BULK_FROM_BYTES;
+        for message in messages {
+            if is_bulk { self.send_in_bulk(to, message) } else { self.send(to, message) }
+        }
     }
 
     /// Queues the reply to a message that may have been bulk. The reply must mean the same whatever overtakes it.
@@ -109,7 +137,7 @@ impl Transport {
     /// Resets the backoff of the peer's probes. Call this when the peer has come back, or there is a new route to it.
     pub fn forget_probes(&mut self, to: Endpoint) {
         for lane in [Lane::Main, Lane::Bulk] {
-            self.channels.get_mut(&(to, lane)).into_iter().for_each(Channel::forget_probes);
+            self.channels.get_mut(&(to, lane)).into_iter().for_each(Channel::probe_soon);
         }
     }
 
@@ -161,6 +189,11 @@ impl Transport {
 
     pub fn needs_ticks(&self) -> bool {
         !self.needing_ticks.is_empty()
+    }
+
+    /// Lists the peers for whose sake `needs_ticks` is true.
+    pub fn peers_needing_ticks(&self) -> impl Iterator<Item = Endpoint> {
+        self.needing_ticks.iter().map(|&(peer, _)| peer)
     }
 
     /// Stops the transmission of the messages that `is_obsolete` picks. The peer may still receive such a message from an

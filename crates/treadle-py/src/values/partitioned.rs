@@ -24,7 +24,7 @@ pub struct Partitioned {
     table: Py<PyAny>,
     #[pyo3(get)]
     bounds: Vec<usize>,
-    /// One more result, after the pieces.
+    /// One more result, after the pieces. Only `Partitions` gives one, and no user sees its pieces, so all of them are packed.
     #[pyo3(get)]
     note: Option<Py<PyAny>>,
 }
@@ -51,7 +51,7 @@ impl Partitioned {
         }
         let Some(Exported { schema, batches }) = Exported::of_any_library(value)? else { return Ok(None) };
         let Ok([batch]) = <[_; 1]>::try_from(batches) else { return Ok(None) };
-        let Some(pieces) = table::cut(&schema, batch, &self.bounds) else { return Ok(None) };
+        let Some(pieces) = table::cut(&schema, batch, &self.bounds, self.note.is_some()) else { return Ok(None) };
         let note = self.note.as_ref().map(|note| Encoded::deterministic(note.bind(py), record)).transpose()?;
         Ok(Some(pieces.into_iter().map(Encoded::tagged).chain(note).collect()))
     }

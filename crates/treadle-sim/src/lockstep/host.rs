@@ -15,6 +15,7 @@ use treadle_core::protocol::time::Time;
 use treadle_core::protocol::wire;
 
 use super::shuffle;
+use super::traffic::Traffic;
 
 const TASK_TAKES: Duration = Duration::from_millis(10);
 
@@ -31,6 +32,7 @@ pub struct Host {
     pub frames: usize,
     pub bytes: usize,
     pub heartbeats: usize,
+    pub traffic: Traffic,
     /// Tasks take from one to four times this long, so that some nodes are idle while others still have a queue.
     pub task_takes: Duration,
     /// What the job of this host's driver is started with.
@@ -61,6 +63,7 @@ impl Host {
             frames,
             bytes,
             heartbeats,
+            traffic: Traffic::default(),
             task_takes: TASK_TAKES,
             origin: JobOrigin::default(),
             member,
@@ -121,6 +124,7 @@ impl Host {
         let mut effects = Vec::new();
         self.wake_at = self.node.poll(now, &mut effects);
         effects.into_iter().for_each(|effect| self.apply_effect(now, effect, count_bytes));
+        self.traffic.add_turn(&self.outbox);
     }
 
     fn apply_effect(&mut self, now: Time, effect: Effect, count_bytes: bool) {

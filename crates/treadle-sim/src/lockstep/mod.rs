@@ -6,6 +6,7 @@
 //! - `host` is one node with its processes.
 //! - `growth`, `shuffle`, `night` and `chain` are the measurements behind the commands of those names. The last two are
 //!   made of `machine` and `night_job`.
+//! - `traffic` counts packets by their purpose.
 //! - The other modules contain only scenarios.
 
 #[cfg(test)]
@@ -13,6 +14,8 @@ mod blocked_tasks;
 #[cfg(test)]
 mod borrowing;
 mod chain;
+#[cfg(test)]
+mod crowds;
 #[cfg(test)]
 mod flood;
 mod growth;
@@ -23,6 +26,7 @@ mod night_job;
 #[cfg(test)]
 mod partial_partitions;
 mod shuffle;
+mod traffic;
 
 use std::mem;
 use std::sync::Arc;
@@ -66,6 +70,8 @@ struct LockstepCluster {
     partly_isolated: Vec<usize>,
     /// Says whether two hosts are partitioned. It is tried in both orders, and frames between such hosts are lost.
     partition: Option<fn(usize, usize) -> bool>,
+    /// Only the frames from the first host that `partition` is given to the second are lost, and all heartbeats between them.
+    is_partition_one_way: bool,
     /// No search for a fallback path gets to this host or leaves it. That is how packet loss at a node looks to the router,
     /// while the small messages on the node's other links still pass.
     unroutable: Option<usize>,
@@ -155,8 +161,9 @@ impl LockstepCluster {
             (self.partly_isolated.clone(), self.partition, self.nodes_per_machine);
         let is_lost_to =
             |one: usize, other: usize| away[one] || (other >= REACHED_BY_ALL && partly_isolated.contains(&one));
-        let is_partitioned = |one: usize, other: usize| {
-            partition.is_some_and(|partition| partition(one, other) || partition(other, one))
+        let is_one_way = self.is_partition_one_way;
+        let is_partitioned = |from: usize, to: usize| {
+            partition.is_some_and(|partition| partition(from, to) || (!is_one_way && partition(to, from)))
         };
         let connects = |from: usize, to: NodeId| {
             let to = place(to, nodes_per_machine);
@@ -165,7 +172,12 @@ impl LockstepCluster {
         self.hosts.par_iter_mut().enumerate().for_each(|(nth, host)| {
             if (self.steps + nth).is_multiple_of(STEPS_PER_HEARTBEAT) {
                 host.heartbeats += host.watched.len();
-                let answered = host.watched.iter().copied().filter(|&node| connects(nth, node));
+                host.traffic.add_heartbeats(host.watched.len());
+                let answered = host
+                    .watched
+                    .iter()
+                    .copied()
+                    .filter(|&node| connects(nth, node) && !is_partitioned(place(node, nodes_per_machine), nth));
                 host.inbox.push(Event::Heartbeats(answered.map(|node| (node, Duration::ZERO)).collect()));
             }
             host.turn(self.now, self.count_all_bytes || nth == 0);

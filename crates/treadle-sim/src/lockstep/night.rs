@@ -1,6 +1,7 @@
 //! Runs many shuffles at once on a lockstep cluster of one-core machines that differ in speed, and measures how well the
 //! owners and nodes place the work and the data. `machine` has the costs.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use treadle_core::protocol::patience::Patience;
 use super::machine::{Machine, Parcel};
 use super::night_job::{NightDriver, NightJob};
 use super::shuffle::SETTLE_FOR;
+use super::traffic::{Purpose, packets_a_second};
 use super::{LockstepCluster, STEPS_PER_HEARTBEAT, place};
 
 const BUSY_SAMPLE: Duration = Duration::from_secs(5);
@@ -62,6 +64,10 @@ pub struct NightReport {
     pub fullest_over_mean: f64,
     pub mean_peers: f64,
     pub mean_workers: f64,
+    /// What the mean node without a driver sent, and the node of the first job's driver.
+    pub packets_a_second: BTreeMap<Purpose, f64>,
+    pub first_drivers_packets_a_second: BTreeMap<Purpose, f64>,
+    pub peers_suspected: u64,
 }
 
 /// `slow` has, for each of the last machines, when it slows down and to what part of its speed.
@@ -81,15 +87,25 @@ pub fn night(
     run(&jobs, &speeds, wave, slow)
 }
 
-struct Wave {
+pub(super) struct Wave {
     at: Duration,
     lost: Vec<usize>,
 }
 
-/// The driver of each job is on the machine that has the job's number.
 fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>, slow: &[(Duration, f64)]) -> NightReport {
+    run_and_keep(jobs, speeds, wave, slow).1
+}
+
+/// The driver of each job is on the machine that has the job's number.
+pub(super) fn run_and_keep(
+    jobs: &[NightJob],
+    speeds: &[f64],
+    wave: Option<Wave>,
+    slow: &[(Duration, f64)],
+) -> (LockstepCluster, NightReport) {
     let mut cluster = LockstepCluster::start_for_a_night(speeds.len());
     cluster.run_for(SETTLE_FOR);
+    cluster.hosts.iter_mut().for_each(|host| host.traffic = Default::default());
     let mut machines: Vec<Machine> = speeds.iter().copied().map(Machine::new).collect();
     let mut drivers: Vec<NightDriver> = jobs.iter().map(|_| NightDriver::default()).collect();
     let (started, mut ends) = (cluster.now, vec![None; jobs.len()]);
@@ -136,7 +152,7 @@ fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>, slow: &[(Duration,
     let data: u64 = jobs.iter().map(|job| u64::from(job.size).pow(2) * job.mean_bytes).sum();
     let sent: u64 = reports.iter().map(|it| it.counters.bytes_pushed + it.counters.bytes_fetched).sum();
     let stored = || reports.iter().map(|report| report.memory_bytes as f64);
-    NightReport {
+    let report = NightReport {
         last_end_s: ends.iter().max().map_or(0.0, Duration::as_secs_f64),
         mean_job_s: mean(jobs_s.iter().copied()),
         jobs_s,
@@ -146,7 +162,11 @@ fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>, slow: &[(Duration,
         fullest_over_mean: stored().fold(0.0, f64::max) / mean(stored()),
         mean_peers: cluster.mean(|host| host.linked.len()),
         mean_workers: mean(machines.iter().map(|machine| machine.workers_used() as f64)),
-    }
+        packets_a_second: packets_a_second(&cluster.hosts[jobs.len()..], cluster.now - started),
+        first_drivers_packets_a_second: packets_a_second(&cluster.hosts[..1], cluster.now - started),
+        peers_suspected: reports.iter().map(|it| it.counters.peers_suspected).sum(),
+    };
+    (cluster, report)
 }
 
 fn mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {
@@ -172,6 +192,7 @@ impl LockstepCluster {
             }
             if (self.steps + nth).is_multiple_of(STEPS_PER_HEARTBEAT) {
                 machine.charge_heartbeats(host.watched.len());
+                host.traffic.add_heartbeats(host.watched.len());
                 let answered = host.watched.iter().filter(|&&node| !is_lost[place(node, 1)]);
                 host.inbox.push(Event::Heartbeats(answered.map(|&node| (node, Duration::ZERO)).collect()));
             }

@@ -18,6 +18,7 @@ mod left_stops;
 mod lineage_cuts;
 mod lossy_driver_links;
 mod moving_drivers;
+mod outboxes;
 mod overlapping_faults;
 mod partitions;
 mod passing_errors;

@@ -13,6 +13,10 @@
 //!   and poor local health all delay suspicion, but never beyond `SUSPECT_AT_THE_LATEST`.
 //! - Silence never makes an endpoint `Dead`. A silent endpoint stays watched until it answers or the caller forgets it.
 //!
+//! In a crowd (`trust`), a watched node is probed as ever, but is pinged only while it is in doubt or its answer is overdue. Any
+//! frame stands in for a heartbeat. Unless it is in doubt, it is suspect only at `SUSPECT_AT_THE_LATEST`, because being slow or being
+//! contacted for the first time looks the same as being cut off from this node alone.
+//!
 //! It leaves to its callers whom to watch, how probes travel, and what to do when an endpoint's health changes.
 
 use std::mem;
@@ -21,13 +25,15 @@ use std::time::Duration;
 
 use super::local_health::{LocalHealth, LocalHealthScore, Observation};
 use super::process_monitor::ProcessMonitor;
+use super::trust::{Standing, Trust};
 use crate::Map;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, health_after};
 use crate::protocol::time::Time;
 use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::protocol::timing::{
-    HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR, heartbeat_interval,
+    HEARTBEAT_INTERVAL, LATE_AFTER, NEXT_PROBE_WITHIN, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
+    heartbeat_interval,
 };
 
 #[derive(Debug)]
@@ -37,6 +43,7 @@ pub(crate) struct FailureDetector {
     remote_processes: Map<OwnerId, RemoteProcess>,
     local_processes: ProcessMonitor,
     score: LocalHealthScore,
+    pub(super) trust: Trust,
     /// The changes of health that the caller has not taken yet, in order.
     changes: Vec<(Endpoint, Health)>,
     heartbeat_targets_changed: bool,
@@ -49,6 +56,15 @@ struct WatchedNode {
     health: Health,
     /// When something last said that it depends on the node.
     wanted_at: Time,
+    /// A process has asked about the node. Its requests may be far apart, so a gap in them does not show that it has lost interest.
+    has_waiter: bool,
+    attention: Attention,
+    /// The least attention that something has asked for, even in a crowd, and until when.
+    asked_for: (Attention, Time),
+    /// When this node, in a crowd, last began to ping the node. An earlier lack of heartbeats means nothing.
+    pinged_since: Time,
+    /// When a frame last came over the direct link. It is recorded only in a crowd.
+    frame_at: Time,
     /// The time of the node's last round trip with this node, or else the time at which watching began.
     last_good: Time,
     has_answered: bool,
@@ -69,6 +85,16 @@ struct WatchedNode {
     unhealthy_at: Option<Time>,
     /// This is set while all round trips since a long silence have come in one burst.
     burst: Option<Burst>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Attention {
+    /// The node is only probed.
+    Little,
+    /// Its answer is overdue, so it is pinged too.
+    Pinged,
+    /// It is pinged, and is suspect as soon as its heartbeats stop.
+    Close,
 }
 
 /// A node that wakes from a pause answers the frames that have waited for it, even if it can no longer hear this node.
@@ -115,10 +141,15 @@ pub(crate) struct Due {
 }
 
 impl WatchedNode {
-    fn new(now: Time) -> Self {
+    fn new(now: Time, attention: Attention) -> Self {
         Self {
             health: Health::Healthy,
             wanted_at: now,
+            has_waiter: false,
+            attention,
+            asked_for: (Attention::Little, Time(0)),
+            pinged_since: Time(0),
+            frame_at: Time(0),
             last_good: now,
             has_answered: false,
             heartbeat_at: None,
@@ -152,7 +183,32 @@ impl WatchedNode {
     }
 
     fn heard_at(&self) -> Time {
-        self.beat_at().map_or(self.last_good, |at| at.max(self.last_good))
+        let heard_at = self.beat_at().map_or(self.last_good, |at| at.max(self.last_good)).max(self.frame_at);
+        if self.attention == Attention::Close { heard_at } else { heard_at.max(self.last_good + NEXT_PROBE_WITHIN) }
+    }
+
+    fn attention_needed(&self, now: Time, is_in_doubt: bool) -> Attention {
+        let needed = if is_in_doubt || self.health != Health::Healthy || self.is_on_fallback_path {
+            Attention::Close
+        } else if now - self.last_good > NEXT_PROBE_WITHIN + LATE_AFTER || self.is_behind_a_transfer(now) {
+            Attention::Pinged
+        } else {
+            Attention::Little
+        };
+        if now < self.asked_for.1 { needed.max(self.asked_for.0) } else { needed }
+    }
+
+    /// Heartbeats then count as round trips, so they must not stop just because they have shown one.
+    fn is_behind_a_transfer(&self, now: Time) -> bool {
+        self.attention > Attention::Little && self.transfer_moved_at.is_some_and(|at| now - at < SUSPECT_AFTER)
+    }
+
+    /// Whether the next probe is due, although nothing has depended on the node since about its last round trip.
+    fn is_not_worth_a_probe(&self, now: Time) -> bool {
+        self.attention == Attention::Little
+            && !self.has_waiter
+            && now - self.last_good >= PROBE_EVERY
+            && self.wanted_at <= self.last_good + LATE_AFTER
     }
 
     fn is_late(&self, now: Time) -> bool {
@@ -168,7 +224,8 @@ impl WatchedNode {
         let is_healthy = self.health == Health::Healthy;
         // Worsening local health must not clear a node that is already suspect.
         let suspect_after = if is_healthy { score.suspect_after(score.is_congested) } else { SUSPECT_AFTER };
-        let is_unheard = now - self.heard_at() >= suspect_after;
+        let heard_at = if is_healthy { self.heard_at().max(self.pinged_since) } else { self.heard_at() };
+        let is_unheard = self.attention == Attention::Close && now - heard_at >= suspect_after;
         // A node that falls silent again at once has only answered old frames, so its earlier silence goes on.
         if let Some(burst) = self.burst.take_if(|_| now - self.last_good >= SUSPECT_AT_THE_LATEST || is_unheard) {
             self.last_good = burst.surely_good_at;
@@ -186,7 +243,9 @@ impl WatchedNode {
     /// Returns whether the node should be probed now. `oldest` is the earliest of the last round trips of the node and
     /// its watched processes, and `worst` is their worst health.
     fn is_due_a_probe(&self, now: Time, oldest: Time, worst: Health, slack: Duration) -> bool {
-        let is_beating = self.beat_at().is_some_and(|at| now - at < LATE_AFTER);
+        let is_quiet = self.attention < Attention::Close;
+        let is_beating = (is_quiet && !self.is_late(now)) || self.beat_at().is_some_and(|at| now - at < LATE_AFTER);
+        let slack = if is_quiet { PROBE_EVERY } else { slack };
         let interval = if is_beating && worst == Health::Healthy { PROBE_EVERY } else { HEARTBEAT_INTERVAL };
         let lacks_proof = self.burst.is_some_and(|burst| self.probed_at < burst.began_at);
         lacks_proof || (now - self.probed_at >= interval && now - oldest >= interval.min(LATE_AFTER + slack))
@@ -237,6 +296,7 @@ impl FailureDetector {
             remote_processes,
             local_processes,
             score,
+            trust: Trust::default(),
             changes,
             heartbeat_targets_changed: false,
             heartbeat_slack,
@@ -249,8 +309,9 @@ impl FailureDetector {
             Endpoint::Node(node) if node == self.me => {}
             Endpoint::Node(node) => {
                 let watched = self.nodes.entry(node).or_insert_with(|| {
-                    self.heartbeat_targets_changed = true;
-                    WatchedNode::new(now)
+                    let is_close = self.trust.needs_close_watch(node);
+                    self.heartbeat_targets_changed |= is_close;
+                    WatchedNode::new(now, if is_close { Attention::Close } else { Attention::Little })
                 });
                 watched.wanted_at = now;
             }
@@ -273,6 +334,50 @@ impl FailureDetector {
                 });
                 process.wanted_at = now;
             }
+        }
+    }
+
+    /// Watches an endpoint for one of this node's processes.
+    pub fn watch_for_waiter(&mut self, now: Time, endpoint: Endpoint) {
+        self.watch(now, endpoint);
+        if let Endpoint::Node(node) = endpoint {
+            self.nodes.entry(node).and_modify(|watched| watched.has_waiter = true);
+        }
+    }
+
+    /// Watches the node, and pays it this much attention even in a crowd. Repeat it at every tick.
+    pub(super) fn watch_with(&mut self, now: Time, node: NodeId, attention: Attention) {
+        self.watch(now, node.into());
+        if let Some(watched) =
+            self.nodes.get_mut(&node).filter(|it| attention >= it.asked_for.0 || now >= it.asked_for.1)
+        {
+            watched.asked_for = (attention, now + LATE_AFTER);
+        }
+    }
+
+    /// Watches the node unless it is taken on trust. When trust ends, its probe is due at once.
+    pub fn rely_on(&mut self, now: Time, node: NodeId, is_listed_running: bool) {
+        if self.trust.rely_on(now, node) && is_listed_running {
+            return;
+        }
+        let was_trusted = self.trust.is_in_crowd() && !self.nodes.contains_key(&node);
+        self.watch(now, node.into());
+        if let Some(watched) = self.nodes.get_mut(&node).filter(|_| was_trusted) {
+            let earlier = now.earlier_by(PROBE_EVERY);
+            (watched.last_good, watched.probed_at, watched.pinged_since) = (earlier, earlier, now);
+        }
+    }
+
+    /// Call this before each tick. It decides how much attention each watched node gets.
+    pub fn review_trust(&mut self, now: Time, standing: Standing, is_listed_silent: impl Fn(NodeId) -> bool) {
+        self.trust.tick(now, standing, self.nodes.keys().copied(), is_listed_silent);
+        for (&id, node) in &mut self.nodes {
+            let needed = node.attention_needed(now, self.trust.needs_close_watch(id));
+            let before = mem::replace(&mut node.attention, needed);
+            if before == Attention::Little && needed > before {
+                node.pinged_since = now;
+            }
+            self.heartbeat_targets_changed |= (before == Attention::Little) != (needed == Attention::Little);
         }
     }
 
@@ -329,9 +434,10 @@ impl FailureDetector {
 
     /// Call this before each tick, for each watched node. Returns whether the route to the node has changed.
     pub fn set_relay(&mut self, now: Time, node: NodeId, relay: Option<RelayRoute>) -> bool {
-        let relay_heard_at = relay.filter(|relay| !relay.is_blocked).and_then(|relay| {
+        let is_close = self.nodes.get(&node).is_some_and(|it| it.attention == Attention::Close);
+        let relay_heard_at = relay.filter(|relay| is_close && !relay.is_blocked).and_then(|relay| {
             self.watch(now, relay.node.into());
-            self.nodes.get(&relay.node).map(WatchedNode::heard_at)
+            self.nodes.get(&relay.node).map(|relay| relay.heard_at().min(now))
         });
         let Some(watched) = self.nodes.get_mut(&node) else { return false };
         watched.heartbeat_at = watched.heartbeat_at.max(relay_heard_at);
@@ -355,7 +461,10 @@ impl FailureDetector {
     /// Call this when `endpoint` has acknowledged a packet. A process can do that only through its node.
     pub fn round_trip(&mut self, now: Time, endpoint: Endpoint) {
         match endpoint {
-            Endpoint::Node(node) => self.update_node(now, node, |watched| watched.take_round_trip(now)),
+            Endpoint::Node(node) => {
+                self.trust.on_round_trip(node);
+                self.update_node(now, node, |watched| watched.take_round_trip(now));
+            }
             Endpoint::Owner(owner) => {
                 if self.local_processes.heard(now, owner) {
                     self.changes.push((endpoint, Health::Healthy));
@@ -367,6 +476,7 @@ impl FailureDetector {
 
     /// Call this instead of `round_trip` when a node has answered a probe that was sent at `asked_at`.
     pub fn probe_answered(&mut self, now: Time, node: NodeId, asked_at: Time) {
+        self.trust.on_round_trip(node);
         self.update_node(now, node, |watched| {
             watched.take_round_trip(now);
             watched.was_good_at(asked_at.min(now));
@@ -408,6 +518,20 @@ impl FailureDetector {
         }
     }
 
+    /// Call this for each frame that comes over the node's direct link. Only a working core loop sends frames.
+    pub fn heard(&mut self, now: Time, node: NodeId) {
+        if self.trust.is_in_crowd()
+            && let Some(watched) = self.nodes.get_mut(&node).filter(|it| it.health == Health::Healthy)
+        {
+            watched.frame_at = now;
+        }
+    }
+
+    /// Returns whether the node was lately sent no heartbeats, because this one is in a crowd, and has answered none since.
+    pub fn awaits_first_heartbeat(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.pinged_since > it.heartbeat_at.unwrap_or_default())
+    }
+
     pub fn heartbeat(&mut self, now: Time, node: NodeId) {
         let until = now + self.heartbeat_slack;
         self.update_node(now, node, |watched| (watched.heartbeat_at, watched.heard_until) = (Some(now), until));
@@ -435,20 +559,37 @@ impl FailureDetector {
     }
 
     /// Judges every watched endpoint. `now` is by the running clock, and `real_now` is by the clock that includes this
-    /// node's own pauses.
-    pub fn tick(&mut self, now: Time, real_now: Time, is_idle: impl Fn(OwnerId) -> bool) -> Due {
+    /// node's own pauses. A node that `has_vanished` says nothing about this one's health.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        real_now: Time,
+        is_idle: impl Fn(OwnerId) -> bool,
+        has_vanished: impl Fn(NodeId) -> bool,
+    ) -> Due {
         let observe = |(id, node): (&NodeId, &WatchedNode)| Observation {
             health: node.health,
             unheard_for: now - node.heard_at(),
             is_on_another_machine: id.machine() != self.me.machine(),
             may_answer: node.may_answer(),
         };
-        self.score.update(real_now, &self.nodes.iter().map(observe).collect::<Vec<_>>());
+        let observed = self.nodes.iter().filter(|(id, _)| !has_vanished(**id));
+        // Those in doubt would otherwise be most of the sample after a wave, and this node would take itself for isolated.
+        let presume = |id: NodeId| Observation {
+            health: Health::Healthy,
+            unheard_for: Duration::ZERO,
+            is_on_another_machine: id.machine() != self.me.machine(),
+            may_answer: false,
+        };
+        let observations: Vec<_> = observed.map(observe).chain(self.trusted_nodes().map(presume)).collect();
+        self.score.update(real_now, &observations);
 
         self.nodes.retain(|&id, node| {
             self.changes.extend(node.judge(now, &self.score).map(|health| (id.into(), health)));
-            let is_kept = node.is_late(now) || !is_no_longer_needed(now, node.wanted_at, node.last_good);
-            self.heartbeat_targets_changed |= !is_kept;
+            let is_needed =
+                !is_no_longer_needed(now, node.wanted_at, node.last_good) && !node.is_not_worth_a_probe(now);
+            let is_kept = node.is_late(now) || is_needed;
+            self.heartbeat_targets_changed |= !is_kept && node.attention > Attention::Little;
             is_kept
         });
         self.remote_processes.retain(|&owner, process| {
@@ -497,7 +638,8 @@ impl FailureDetector {
 
     /// Returns the nodes that should be sent heartbeats, if those have changed since the last call.
     pub fn take_heartbeat_targets(&mut self) -> Option<Vec<NodeId>> {
-        let direct = self.nodes.iter().filter(|(_, node)| node.relay.is_none()).map(|(&id, _)| id);
+        let direct = self.nodes.iter().filter(|(_, it)| it.relay.is_none() && it.attention > Attention::Little);
+        let direct = direct.map(|(&id, _)| id);
         let targets: Vec<NodeId> = mem::take(&mut self.heartbeat_targets_changed).then(|| direct.collect())?;
         // A node is late once it has missed two heartbeats.
         self.heartbeat_slack = 2 * (heartbeat_interval(targets.len()) - HEARTBEAT_INTERVAL);
@@ -578,6 +720,11 @@ impl FailureDetector {
     /// Lists the watched nodes that have made a round trip with this node, and have not been given up on since.
     pub fn answering_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)
+    }
+
+    /// Lists the nodes that something relies on, and that are presumed to answer although they are not watched.
+    pub fn trusted_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.trust.relied_on().filter(|id| self.trust.can_count_on_gossip() && !self.nodes.contains_key(id))
     }
 
     /// Lists the answering nodes that are reached over a direct link.

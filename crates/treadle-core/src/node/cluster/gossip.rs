@@ -15,6 +15,7 @@ use std::mem;
 use super::local_health::LocalHealth;
 use super::membership::Membership;
 use super::peers::Peers;
+use super::trust::NEIGHBOURS;
 use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
@@ -23,7 +24,6 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::{GOSSIP_INTERVAL, arrivals_interval};
 use crate::{Map, Set};
 
-const NEIGHBOURS: usize = 3;
 /// A joining node is sent the whole membership only if the membership has no more entries than this. Otherwise the node
 /// that everyone joins through would pay for the square of the cluster's size.
 const WELCOME_UP_TO: usize = 128;
@@ -192,13 +192,19 @@ impl Gossip {
     }
 
     /// Updates must go on spreading on each side of a partition before the other side is given up on. Only nodes that
-    /// already answer over a direct link are added, so suspicion causes no dialling.
+    /// already answer over a direct link are added, so suspicion causes no dialling. In a crowd those may
+    /// all be neighbours, so a trusted peer will do.
     fn add_neighbours_for_suspects(&mut self, ctx: &mut Context, peers: &Peers) {
         let is_healthy = |&node: &NodeId| peers.is_healthy(ctx, node);
         let wanted = NEIGHBOURS.saturating_sub(self.chosen.iter().copied().filter(is_healthy).count());
         if wanted > 0 && !self.is_joining() {
             let is_eligible = |node: &NodeId| !self.chosen.contains(node) && peers.status(*node) == MemberStatus::Alive;
-            let candidates = peers.detector.answering_direct_nodes().filter(is_healthy).filter(is_eligible);
+            let candidates = peers
+                .detector
+                .answering_direct_nodes()
+                .chain(peers.detector.trusted_nodes())
+                .filter(is_healthy)
+                .filter(is_eligible);
             candidates.take(wanted).collect::<Vec<_>>().into_iter().for_each(|node| self.add_neighbour(ctx, node));
         }
     }

@@ -26,7 +26,7 @@ pub(super) fn answer_watch_request(ctx: &mut Context, peers: &mut Peers, owner: 
                 may_have_left_results,
             });
         } else {
-            peers.watch(ctx, endpoint);
+            peers.detector.watch_for_waiter(ctx.now(), endpoint);
         }
     }
     send(ctx, peers, owner, report, Frame::HealthReport);

@@ -34,7 +34,10 @@ impl LinkTester {
                 peers.transfer_monitor.on_silence(ctx.now(), node, silence);
             }
         }
-        let is_member = |node| peers.membership.member_state(node).is_some_and(|it| it.status != MemberStatus::Dead);
+        let is_member = |node| {
+            peers.membership.member_state(node).is_some_and(|it| it.status != MemberStatus::Dead)
+                && !peers.dormancy.has_vanished(node)
+        };
         peers.transfer_monitor.tick(ctx.now(), is_member);
         if peers.transfer_monitor.wants_controls() {
             Self::choose_controls(ctx, peers);

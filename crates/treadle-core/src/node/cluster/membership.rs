@@ -37,6 +37,7 @@ enum Subject {
     Driver(OwnerId),
     Demand(OwnerId),
     ReplicasExist,
+    Doubt(NodeId),
 }
 
 #[derive(Debug)]
@@ -74,12 +75,14 @@ impl Membership {
             GossipUpdate::Driver(state) => Subject::Driver(state.owner),
             GossipUpdate::Demand(demand) => Subject::Demand(demand.owner),
             GossipUpdate::ReplicasExist => Subject::ReplicasExist,
+            GossipUpdate::Doubt { node, .. } => Subject::Doubt(*node),
         };
         if let Some(known) = self.entries.get(&subject) {
             match (&update, &known.update) {
                 (GossipUpdate::Node(new), GossipUpdate::Node(old)) if new.supersedes(old) => {}
                 (GossipUpdate::Driver(new), GossipUpdate::Driver(old)) if new.supersedes(old) => {}
                 (GossipUpdate::Demand(new), GossipUpdate::Demand(old)) if new.sequence > old.sequence => {}
+                (GossipUpdate::Doubt { serial: new, .. }, GossipUpdate::Doubt { serial: old, .. }) if new > old => {}
                 _ => return false,
             }
             self.changes.remove(&known.change);
@@ -161,6 +164,14 @@ impl Membership {
 
     pub fn member_state(&self, node: NodeId) -> Option<&MemberState> {
         self.entries.get(&Subject::Node(node)).and_then(|entry| entry.update.member_state())
+    }
+
+    pub fn next_doubt_about(&self, node: NodeId) -> GossipUpdate {
+        let serial = match self.entries.get(&Subject::Doubt(node)).map(|entry| &entry.update) {
+            Some(GossipUpdate::Doubt { serial, .. }) => serial.saturating_add(1),
+            _ => 0,
+        };
+        GossipUpdate::Doubt { node, serial }
     }
 
     pub fn has_announced_itself_after(&self, node: NodeId, time: Time) -> bool {
@@ -254,7 +265,7 @@ impl Membership {
                 }
                 GossipUpdate::Driver(state) => state.node().is_none(),
                 GossipUpdate::Demand(_) => return now - entry.heard_at > DEMAND_LASTS,
-                GossipUpdate::ReplicasExist => false,
+                GossipUpdate::ReplicasExist | GossipUpdate::Doubt { .. } => false,
             };
             is_over && now - entry.heard_at > FORGET_AFTER
         };
@@ -264,6 +275,11 @@ impl Membership {
             expired.extend(
                 entry.update.member_state().filter(|it| it.status == MemberStatus::Expired).map(|it| it.member.clone()),
             );
+        }
+        // A doubt stays for as long as its node does, or the next one's serial would be no news to those who still have it.
+        let is_orphan = |it: &&Subject| matches!(it, Subject::Doubt(node) if self.member_state(*node).is_none());
+        for subject in self.entries.keys().filter(is_orphan).copied().collect::<Vec<_>>() {
+            self.entries.remove(&subject).into_iter().for_each(|entry| _ = self.changes.remove(&entry.change));
         }
         expired
     }

@@ -12,7 +12,8 @@
 //! - `membership`, `gossip`, `cluster_merge`, `expiry` and `lost_neighbours` maintain the list of members, and `grid`
 //!   lays the list out.
 //! - `failure_detector`, with `process_monitor` and `local_health`, judges silence, and `scout` finds a way out
-//!   when every peer is silent.
+//!   when every peer is silent. `trust` spares a node with many peers from pinging them, and `dormancy` rests the search for
+//!   nodes that have vanished.
 //! - `transfer_monitor` and `link_tester` judge links by the progress of their transfers.
 //! - `speed_monitor` and `outliers` find slow machines. Slowness steers work and never changes an endpoint's health.
 //! - `local_processes`, `health_report` and `partition_notifier` serve the processes that are attached to this node.
@@ -21,6 +22,7 @@
 //! with the others. A new fact that every node must learn is a `GossipUpdate`, handled in [`Cluster::merge`].
 
 mod cluster_merge;
+mod dormancy;
 mod expiry;
 mod failure_detector;
 mod gossip;
@@ -40,6 +42,7 @@ mod speed_monitor;
 #[cfg(test)]
 mod tests;
 mod transfer_monitor;
+mod trust;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -47,6 +50,7 @@ use std::time::Duration;
 
 use self::cluster_merge::ClusterMerge;
 use self::expiry::{Expiry, ExpiryResult};
+use self::failure_detector::Attention;
 pub(super) use self::failure_detector::RelayRoute;
 use self::gossip::Gossip;
 pub(super) use self::grid::{Grid, Relays};
@@ -60,6 +64,7 @@ pub(super) use self::peers::Peers;
 use self::scout::Scout;
 use self::speed_monitor::{SPEED_CONTROL_GROUP_SIZE, SpeedMonitor, SpeedMonitorAction};
 use self::transfer_monitor::LinkTest;
+use self::trust::Standing;
 use crate::node::context::Context;
 use crate::node::event::{Effect, JobEvent};
 use crate::node::incident::Incident;
@@ -156,6 +161,7 @@ impl Cluster {
 
     pub fn set_one_row_up_to(&mut self, nodes: usize) {
         self.peers.grid.set_one_row_up_to(nodes);
+        self.peers.detector.trust.limit_few_peers(nodes);
     }
 
     pub fn peers(&self) -> &Peers {
@@ -221,6 +227,7 @@ impl Cluster {
         if ctx.is_dead(member.id) {
             ctx.emit(Effect::Send { link: member.id.into(), frame: Frame::Goodbye });
         }
+        self.wake_if_vanished(ctx, member.id);
         self.peers.reset_retransmission_backoff(ctx, &Set::from_iter([member.id]));
         if self.peers.member(member.id).is_none() {
             // The node has not said how it is. It must not be listed as alive if it may have to catch up.
@@ -338,7 +345,14 @@ impl Cluster {
             }
             _ if !membership.merge(ctx.now(), update.clone(), from) => {}
             GossipUpdate::ReplicasExist => {}
+            GossipUpdate::Doubt { node, .. } => self.peers.detector.trust.doubt(ctx.now(), node),
             GossipUpdate::Node(state) => {
+                if state.status == MemberStatus::Silent {
+                    self.peers.detector.trust.doubt(ctx.now(), state.member.id);
+                }
+                if matches!(state.status, MemberStatus::Silent | MemberStatus::Dead) && !state.has_drained() {
+                    self.peers.detector.trust.on_loss(ctx.now());
+                }
                 // The node itself says that it is leaving, and has not finished a drain.
                 if state.status == MemberStatus::Dead && from == Some(state.member.id) && !state.has_drained() {
                     self.awaited_goodbyes.remove(&state.member.id);
@@ -491,12 +505,15 @@ impl Cluster {
     fn choose_and_watch_neighbours(&mut self, ctx: &mut Context) {
         self.gossip.choose_neighbours(ctx, &self.peers);
         let listed: Vec<NodeId> = self.gossip.neighbours().filter(|&node| self.peers.member(node).is_some()).collect();
-        listed.into_iter().for_each(|node| self.watch_over_direct_link(ctx, node));
+        for node in listed {
+            self.events.push_back(ClusterEvent::DirectLinkNeeded(node));
+            self.peers.detector.watch_with(ctx.now(), node, Attention::Close);
+        }
     }
 
     fn watch_over_direct_link(&mut self, ctx: &Context, node: NodeId) {
         self.events.push_back(ClusterEvent::DirectLinkNeeded(node));
-        self.peers.watch(ctx, node);
+        self.peers.detector.watch_with(ctx.now(), node, Attention::Pinged);
     }
 
     pub fn gossip_due_at(&self, now: Time) -> Option<Time> {
@@ -665,11 +682,14 @@ impl Cluster {
     pub fn refresh_health_reports(&mut self, ctx: &mut Context) {
         self.partition_notifier.tick(ctx, &self.peers, self.gossip.subscribers());
         health_report::correct_stale_reports(ctx, &mut self.peers);
-        if self.scout.tick(ctx, &self.peers) {
+        let is_cut_off = scout::is_cut_off(ctx, &self.peers);
+        let Peers { dormancy, detector, membership, .. } = &mut self.peers;
+        if dormancy.tick(ctx.now(), detector, membership, is_cut_off) | self.scout.tick(ctx, &self.peers) {
             self.peers.detector.repeat_heartbeat_targets();
         }
         self.scout.found().to_vec().into_iter().for_each(|node| self.watch_over_direct_link(ctx, node));
         if let Some(mut nodes) = self.peers.detector.take_heartbeat_targets() {
+            nodes.retain(|&node| self.peers.dormancy.may_ping(node));
             if self.scout.is_sweeping() {
                 nodes =
                     nodes.into_iter().chain(self.peers.membership.others()).collect::<Set<_>>().into_iter().collect();
@@ -683,6 +703,18 @@ impl Cluster {
 impl Cluster {
     pub fn on_round_trip(&mut self, ctx: &Context, endpoint: Endpoint) {
         self.peers.detector.round_trip(ctx.now(), endpoint);
+    }
+
+    /// Call this for every frame that comes from another node over a direct link.
+    pub fn on_heard(&mut self, ctx: &Context, node: NodeId) {
+        self.wake_if_vanished(ctx, node);
+        self.peers.detector.heard(ctx.now(), node);
+    }
+
+    fn wake_if_vanished(&mut self, ctx: &Context, node: NodeId) {
+        if self.peers.dormancy.on_heard(ctx.now(), node) {
+            self.peers.detector.repeat_heartbeat_targets();
+        }
     }
 
     pub fn set_link_lossy(&mut self, ctx: &mut Context, process: OwnerId, lossy_for: Option<Duration>) {
@@ -702,6 +734,7 @@ impl Cluster {
 
     pub fn on_heartbeats(&mut self, ctx: &mut Context, round_trips: Vec<(NodeId, Duration)>) {
         for (node, round_trip) in round_trips {
+            self.wake_if_vanished(ctx, node);
             if round_trip >= HEARTBEAT_STALE_AFTER {
                 self.peers.detector.stale_heartbeat(ctx.now(), node, round_trip);
                 self.peers.transfer_monitor.on_stale_heartbeat(ctx.now(), node, round_trip);
@@ -711,6 +744,9 @@ impl Cluster {
                 self.watch_over_direct_link(ctx, node);
                 // Gossip is never relayed, so it makes the other end use the direct link too.
                 ctx.send_to_node(node, NodeToNode::Gossip(Vec::new()));
+            }
+            if self.peers.detector.awaits_first_heartbeat(node) {
+                self.peers.transfer_monitor.on_first_contact(ctx.now(), node);
             }
             self.peers.detector.heartbeat(ctx.now(), node);
             self.peers.transfer_monitor.on_heartbeat(ctx.now(), node, round_trip);
@@ -725,6 +761,7 @@ impl Cluster {
 
     /// Takes a probe or a reply that is addressed to this node. Returns the reply to a probe.
     pub fn on_probe(&mut self, ctx: &mut Context, probe: Probe) -> Option<Probe> {
+        self.wake_if_vanished(ctx, probe.from);
         if let ProbeBody::Reply(_) = probe.body {
             self.peers.detector.probe_answered(ctx.now(), probe.from, probe.asked_at);
         }
@@ -787,7 +824,15 @@ impl Cluster {
 
     /// Judges every watched endpoint, pings local processes, and returns the probes that the router must send.
     pub fn run_failure_detector(&mut self, ctx: &mut Context, is_idle_worker: impl Fn(OwnerId) -> bool) -> Vec<Probe> {
-        let due = self.peers.detector.tick(ctx.now(), ctx.real_now(), is_idle_worker);
+        ctx.transport.set_unhurried(self.peers.uses_relays());
+        let standing =
+            Standing { is_cluster_large: self.peers.uses_relays(), neighbours_answer: self.neighbours_answer(ctx) };
+        let Peers { detector, dormancy, membership, .. } = &mut self.peers;
+        detector.review_trust(ctx.now(), standing, |node| {
+            membership.member_state(node).is_some_and(|it| it.status == MemberStatus::Silent)
+        });
+        let mut due = detector.tick(ctx.now(), ctx.real_now(), is_idle_worker, |node| dormancy.has_vanished(node));
+        due.probes.retain(|&(node, _)| !dormancy.is_dormant(node));
         for owner in due.pings {
             if !owner.is_driver() {
                 self.peers.processes.send(ctx, owner, Frame::Ping);
@@ -799,6 +844,31 @@ impl Cluster {
         let probe = |(to, owners)| Probe { from, to, asked_at, body: ProbeBody::Request(owners) };
         due.overtaking_probes.into_iter().for_each(|due| self.send_overtaking_probe(ctx, probe(due)));
         due.probes.into_iter().map(probe).collect()
+    }
+
+    /// If most do not, the fault is probably this node's own. It then does not count on hearing of others' faults, nor trouble
+    /// them with its doubts.
+    fn neighbours_answer(&self, ctx: &Context) -> bool {
+        let (detector, is_elsewhere) = (&self.peers.detector, scout::is_elsewhere(ctx, &self.peers));
+        let vote = |node: NodeId| match detector.health(node.into()) {
+            Health::GivenUp | Health::Dead => 0,
+            _ if detector.is_late(ctx.now(), node) || detector.is_on_fallback_path(node) => -1,
+            _ => i32::from(detector.answers_on_preferred_path(node)),
+        };
+        self.gossip.neighbours().filter(|&node| is_elsewhere(node)).map(vote).sum::<i32>() >= 0
+    }
+
+    /// Only neighbours publish doubts, so an overloaded node cannot have everybody look at everybody.
+    fn publish_doubt(&mut self, ctx: &mut Context, node: NodeId) {
+        let is_news = self.peers.status(node).is_running() && !self.peers.detector.trust.is_in_doubt(node);
+        if is_news
+            && self.peers.uses_relays()
+            && self.gossip.neighbours().any(|it| it == node)
+            && self.neighbours_answer(ctx)
+        {
+            self.merge(ctx, self.peers.membership.next_doubt_about(node), None);
+            self.gossip.send_without_delay();
+        }
     }
 
     pub fn has_health_changes(&self) -> bool {
@@ -832,6 +902,7 @@ impl Cluster {
                 Endpoint::Node(node) if health == Health::GivenUp && !self.is_degraded_but_heard(ctx, node) => {
                     self.publish_silence(ctx, node);
                 }
+                Endpoint::Node(node) if health == Health::Suspect => self.publish_doubt(ctx, node),
                 Endpoint::Node(_) => {}
             }
         }

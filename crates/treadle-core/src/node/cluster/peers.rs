@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::dormancy::Dormancy;
 use super::failure_detector::{FailureDetector, RelayRoute};
 use super::grid::{Grid, GridCache};
 use super::local_health::{ISOLATION_SAMPLE, LocalHealth};
@@ -31,6 +32,7 @@ pub(crate) struct Peers {
     pub(super) membership: Membership,
     pub(super) processes: LocalProcesses,
     pub(super) detector: FailureDetector,
+    pub(super) dormancy: Dormancy,
     pub(super) transfer_monitor: TransferMonitor,
     pub(super) outliers: OutlierDetector,
     pub(super) grid: GridCache,
@@ -39,9 +41,9 @@ pub(crate) struct Peers {
 /// With these methods, any component can ask about the members and their health.
 impl Peers {
     pub(super) fn new(me: &Arc<Member>) -> Self {
-        let (processes, transfer_monitor, outliers, grid) = Default::default();
+        let (processes, dormancy, transfer_monitor, outliers, grid) = Default::default();
         let (membership, detector) = (Membership::new(me.clone()), FailureDetector::new(me.id));
-        Self { membership, processes, detector, transfer_monitor, outliers, grid }
+        Self { membership, processes, detector, dormancy, transfer_monitor, outliers, grid }
     }
 
     pub fn membership(&self) -> &Membership {
@@ -84,6 +86,11 @@ impl Peers {
     /// Returns whether `node` is another node that the shell can dial.
     pub fn is_addressable(&self, ctx: &Context, node: NodeId) -> bool {
         node != ctx.me() && self.member(node).is_some() && !ctx.is_dead(node)
+    }
+
+    /// Returns whether the endpoint's node vanished long ago, and is to be sent nothing just now.
+    pub fn is_dormant(&self, endpoint: impl Into<Endpoint>) -> bool {
+        self.dormancy.is_dormant(self.node_of(endpoint))
     }
 
     /// Returns whether the cluster is large enough for far nodes to be reached through relays.
@@ -234,6 +241,12 @@ impl Peers {
     /// Says that something depends on the endpoint. Repeat it at least every `WATCH_FOR` for as long as that is true.
     pub fn watch(&mut self, ctx: &Context, endpoint: impl Into<Endpoint>) {
         self.detector.watch(ctx.now(), endpoint.into());
+    }
+
+    /// Says that something needs to know if the node stops, but awaits nothing from it. In a crowd this sends no packet until
+    /// the node is in doubt, and does not notice a partition between the two nodes alone. Repeat it like `watch`.
+    pub fn rely_on(&mut self, ctx: &Context, node: NodeId) {
+        self.detector.rely_on(ctx.now(), node, self.membership.status(node).is_running());
     }
 
     /// Watches a sample of the other machines while many of the watched nodes are silent. That shows whether this node

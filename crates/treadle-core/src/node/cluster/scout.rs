@@ -57,14 +57,14 @@ impl Scout {
     }
 }
 
-fn is_cut_off(ctx: &Context, peers: &Peers) -> bool {
+pub(super) fn is_cut_off(ctx: &Context, peers: &Peers) -> bool {
     let is_elsewhere = is_elsewhere(ctx, peers);
     let mut direct = peers.detector.answering_direct_nodes();
     !direct.any(|node| is_elsewhere(node) && peers.silence(ctx, node) <= LATE_AFTER)
 }
 
 /// The nodes of one machine are usually cut off together, so they count only in a cluster that has no other machine.
-fn is_elsewhere(ctx: &Context, peers: &Peers) -> impl Fn(NodeId) -> bool {
+pub(super) fn is_elsewhere(ctx: &Context, peers: &Peers) -> impl Fn(NodeId) -> bool {
     let spans_machines = peers.membership.other_machines() > 0;
     move |node| !(spans_machines && ctx.is_on_this_machine(node))
 }

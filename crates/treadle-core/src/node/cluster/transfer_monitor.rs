@@ -26,8 +26,9 @@ use crate::protocol::link_quality::LinkSample;
 use crate::protocol::member::Health;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    CONTROL_TEST_INTERVAL, GIVE_UP_AFTER, LINK_TEST_INTERVAL, LONGEST_RETRANSMISSION_TIMEOUT, MOST_STALL_SCORE,
-    SPOT_CHECK_INTERVAL, STALL_NOTICE_LASTS, STALLED_AFTER, SUSPECT_AT_THE_LATEST, UNACKNOWLEDGED_LIMIT,
+    CONTROL_TEST_INTERVAL, FIRST_STALL_COUNTS_FOR, GIVE_UP_AFTER, LINK_TEST_INTERVAL, LONGEST_RETRANSMISSION_TIMEOUT,
+    MOST_STALL_SCORE, SPOT_CHECK_INTERVAL, STALL_NOTICE_LASTS, STALLED_AFTER, SUSPECT_AT_THE_LATEST,
+    UNACKNOWLEDGED_LIMIT,
 };
 use crate::{Map, Set};
 
@@ -211,6 +212,16 @@ impl TransferMonitor {
             });
             peer.links.values_mut().for_each(judge);
             peer.excuse_long_queue(now);
+        });
+    }
+
+    /// Call this before the first heartbeat of a peer that was not being pinged. Some networks take seconds to open a path
+    /// that has not been used lately, so a link that stalled until now says nothing about large packets.
+    pub fn on_first_contact(&mut self, now: Time, node: NodeId) {
+        self.update(now, node, |peer| {
+            for link in peer.links.values_mut().filter(|link| !link.is_failing) {
+                link.score = link.score.min(FIRST_STALL_COUNTS_FOR);
+            }
         });
     }
 

@@ -87,6 +87,7 @@ use crate::protocol::message::{
     NodeToOwner, PendingReason, ReadMiss, RequestId, RetirePolicy, Sources,
 };
 use crate::protocol::resources::{CPU, Resources};
+use crate::protocol::striping::StageId;
 use crate::protocol::task::{Strategy, Template};
 use crate::protocol::time::Time;
 use crate::protocol::timing::DISK_UNUSABLE_AFTER;
@@ -327,6 +328,25 @@ impl Executor {
 
     pub fn confirm_items(&mut self, ctx: &mut Context, worker: OwnerId, item: AttemptId) {
         self.results.confirm_items(ctx, worker, item);
+    }
+
+    pub fn on_result_queued(&mut self, ctx: &mut Context, stored_as: AttemptId) {
+        self.results.announce_queued(ctx, stored_as);
+    }
+
+    pub fn has_tasks_of(&self, stage: StageId) -> bool {
+        self.tasks.has_any_of(stage)
+    }
+
+    /// Whether stripes may wait for later results without anything idling for it.
+    pub fn is_busy_making(&self, ctx: &Context) -> bool {
+        !self.is_leaving && self.scheduler.is_busy_making(ctx)
+    }
+
+    /// Call this at each tick, with the results that have yet to have their turn in some outbox.
+    pub fn review_outboxes(&mut self, now: Time, unsent: Set<AttemptId>, are_behind: bool) {
+        unsent.into_iter().for_each(|stored_as| self.results.note_unsent(now, stored_as));
+        self.scheduler.set_outboxes_behind(are_behind);
     }
 
     pub fn on_commit_ended(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: Result<Committed, NoRoom>) {

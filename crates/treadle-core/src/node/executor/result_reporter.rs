@@ -176,6 +176,20 @@ impl ResultReporter {
         }
     }
 
+    /// Tells the owner that a result waits in the outboxes, unless it has been saved meanwhile.
+    pub fn announce_queued(&mut self, ctx: &mut Context, stored_as: AttemptId) {
+        let attempt_id = self.replacements.get(&stored_as).copied().unwrap_or(stored_as);
+        if let Some(report) = self.queues.get(&attempt_id).and_then(VecDeque::back) {
+            ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::ResultQueued { attempt_id, took: report.took });
+        }
+    }
+
+    /// A result that waits for its turn has not stalled.
+    pub fn note_unsent(&mut self, now: Time, stored_as: AttemptId) {
+        let task = self.replacements.get(&stored_as).unwrap_or(&stored_as).task();
+        self.moved_at.entry(task).and_modify(|at| *at = now);
+    }
+
     pub fn announce_stalls(&mut self, ctx: &mut Context) {
         let now = ctx.now();
         for (task, _) in self.moved_at.extract_if(|_, at| now - *at >= GIVE_UP_AFTER) {

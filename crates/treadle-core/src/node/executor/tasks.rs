@@ -19,10 +19,12 @@ use crate::protocol::ids::{AttemptId, JobId, OwnerId, RecordId};
 use crate::protocol::message::{Batch, Execution, InputIndices, InputPieces, ReadMiss, TaskSpec};
 use crate::protocol::profile::{Micros, Usage};
 use crate::protocol::resources::Resources;
+use crate::protocol::striping::{STRIPE_FROM_PIECES, StageId};
 use crate::protocol::task::{Function, Kind};
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 use crate::serial_map::SerialMap;
+use crate::{Map, count_down};
 
 /// At most this much input is fetched ahead for tasks that have no slot yet, or a quarter of the store if that is less.
 const PREFETCH_BYTES: u64 = 256 << 20;
@@ -35,6 +37,8 @@ pub(super) struct TaskTable {
     tasks: SerialMap<AttemptId, Box<Task>>,
     /// The sum of the tasks' `prefetch_bytes`.
     prefetch_bytes: u64,
+    /// How many of the tasks each stage has.
+    by_stage: Map<StageId, usize>,
 }
 
 #[derive(Debug)]
@@ -117,6 +121,11 @@ pub(super) enum Inputs {
 }
 
 impl Task {
+    fn stage(&self, attempt_id: AttemptId) -> Option<StageId> {
+        let pieces = self.batch.template.returns.pieces();
+        (pieces >= STRIPE_FROM_PIECES).then_some((attempt_id.record.owner, pieces))
+    }
+
     pub fn new(
         ctx: &mut Context,
         parts: &PartTable,
@@ -271,11 +280,19 @@ impl TaskTable {
     }
 
     pub fn insert(&mut self, attempt_id: AttemptId, task: Task) {
+        task.stage(attempt_id).into_iter().for_each(|stage| *self.by_stage.entry(stage).or_default() += 1);
         self.tasks.insert(attempt_id, Box::new(task));
     }
 
     pub fn remove(&mut self, attempt_id: AttemptId) -> Option<Box<Task>> {
-        self.tasks.remove(&attempt_id).inspect(|task| self.prefetch_bytes -= task.prefetch_bytes)
+        let task = self.tasks.remove(&attempt_id)?;
+        self.prefetch_bytes -= task.prefetch_bytes;
+        task.stage(attempt_id).into_iter().for_each(|stage| count_down(&mut self.by_stage, stage));
+        Some(task)
+    }
+
+    pub fn has_any_of(&self, stage: StageId) -> bool {
+        self.by_stage.contains_key(&stage)
     }
 
     pub fn shrink_to_fit(&mut self) {

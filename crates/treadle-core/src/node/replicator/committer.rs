@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::pusher::{EndedPush, PushReason, Pusher, Replica};
+use super::pusher::{EndedPush, PushReason, Pusher, Queueing, Replica};
 use super::replica_table::ReplicaSet;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
@@ -46,6 +46,13 @@ pub(crate) struct CommitRequest {
     pub waits_for_room: bool,
     /// The result repeats an earlier one, of which only these stripes need to be stored.
     pub restores: Option<Arc<LostStripes>>,
+}
+
+impl CommitRequest {
+    /// Whether the result's stripes may wait for those of its stage's later results. A crash meanwhile must cost only time.
+    pub(super) fn may_wait_under(&self, plan: &StagePlan) -> bool {
+        *plan != StagePlan::None && self.second_copy && self.is_recomputable
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -205,7 +212,11 @@ impl Committer {
         peers: &mut Peers,
         store: &mut Store,
         pusher: &mut Pusher,
-        CommitRequest {
+        request: CommitRequest,
+        plan: StagePlan,
+    ) -> Option<(StripeId, ReplicaSet)> {
+        let may_wait = request.may_wait_under(&plan);
+        let CommitRequest {
             attempt_id,
             segment,
             second_copy,
@@ -215,9 +226,7 @@ impl Committer {
             is_recomputable,
             waits_for_room,
             ..
-        }: CommitRequest,
-        plan: StagePlan,
-    ) -> Option<(StripeId, ReplicaSet)> {
+        } = request;
         store.note_job_of(ctx, attempt_id, job);
         // The owner may have died while the result waited for its stage's plan. Nothing would then remove the replicas.
         if store.is_abandoned(ctx, attempt_id) {
@@ -231,7 +240,6 @@ impl Committer {
         } else {
             Striping::default()
         };
-        let is_of_stage = striping.is_of_stage();
         let largest = segment.contents.iter().map(|(_, it)| it.end - it.start).max();
         let locations = ReplicaLocations {
             attempt: attempt_id.attempt,
@@ -268,9 +276,11 @@ impl Committer {
         store.insert(ctx, whole.clone(), segment.clone(), role, ReplyTo::Commit(attempt_id));
         let unstriped =
             stripes.is_empty().then(|| (whole, ReplicaSet::new([], second_copy).recomputable_if(is_recomputable)));
-        // If every node began with the first stripe, the last stripe's node would always seem to be late.
-        let first = if is_of_stage { ctx.rng.usize(..=stripes.len()) } else { 0 };
+        // If every node began with the first stripe, they would all send to the same few sinks at any time.
+        let first = if stripes.len() > 1 { ctx.rng.usize(..stripes.len()) } else { 0 };
         stripes.rotate_left(first);
+        let stage = (attempt_id.record.owner, pieces);
+        let queueing = (stripes.len() > 1).then_some(Queueing { stage, may_wait, since: ctx.now(), has_left: false });
         for (indices, sink) in stripes {
             let replica = Replica::slice(attempt_id, &segment, indices);
             pusher.push_second_replica(
@@ -278,7 +288,7 @@ impl Committer {
                 peers,
                 store,
                 replica,
-                sink,
+                (sink, queueing),
                 (is_already_saved, is_recomputable, if accepts_one_copy { Time(0) } else { seeks_room_until }),
             );
         }

@@ -16,6 +16,7 @@
 //! - `committer` makes the first two replicas of a result, once `stage_plans` has said how its owner wants it striped.
 //! - `targets` chooses the nodes for every replica that no owner has placed. A new rule for those belongs there.
 //! - `pusher` sends one replica until some node keeps it, and `receiver` takes in the replicas that other nodes send.
+//! - `outboxes` decides when the stripes of new results leave, and batches them for each sink.
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
 //! - `steps` copies a large stripe from disk to disk.
@@ -37,6 +38,7 @@ mod committer;
 mod early_repairs;
 mod gaps;
 mod job_records;
+mod outboxes;
 mod pusher;
 mod receiver;
 mod refuges;
@@ -55,6 +57,7 @@ mod targets;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,6 +83,7 @@ use self::spares::Spares;
 use self::stage_plans::StagePlans;
 use self::steps::ReceivedSteps;
 pub(super) use self::steps::StepsHeader;
+use crate::Set;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::event::{Effect, IoResult, JobRecordCopies};
@@ -90,9 +94,9 @@ use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RefugeMessage, RequestId};
 use crate::protocol::report::Obstacle;
 use crate::protocol::segment::Segment;
-use crate::protocol::striping::StagePlan;
+use crate::protocol::striping::{StageId, StagePlan};
 use crate::protocol::time::Time;
-use crate::protocol::timing::RETRY_REPAIR_AFTER;
+use crate::protocol::timing::{OUTBOXES_ARE_BEHIND_AFTER, RETRY_REPAIR_AFTER};
 
 #[derive(Debug, Default)]
 pub(crate) struct Replicator {
@@ -103,6 +107,11 @@ pub(crate) struct Replicator {
     pub steps: ReceivedSteps,
     committer: Committer,
     stage_plans: StagePlans,
+    /// The results in the outboxes whose owners have not been told so. An owner that is told sends another task, so none is while
+    /// the outboxes are full or behind.
+    unannounced: VecDeque<AttemptId>,
+    are_outboxes_full: bool,
+    are_outboxes_behind: bool,
     restorer: Restorer,
     /// The reruns whose stripes have been restored, and that have yet to be reported.
     restored: Vec<AttemptId>,
@@ -119,6 +128,8 @@ pub(crate) struct Replicator {
 
 #[derive(Debug)]
 pub(crate) enum ReplicatorEvent {
+    /// This attempt's output may wait in the outboxes for later results of its stage.
+    ResultQueued(AttemptId),
     /// The commit of this attempt's output has ended, and this is where the output's replicas are.
     CommitEnded(AttemptId, Result<Committed, NoRoom>),
 }
@@ -129,7 +140,13 @@ impl Replicator {
         if let Some(rerun) = self.restored.pop() {
             return Some(ReplicatorEvent::CommitEnded(rerun, Ok(Committed::Restored)));
         }
+        if let Some(attempt_id) =
+            self.unannounced.pop_front_if(|_| !self.are_outboxes_full && !self.are_outboxes_behind)
+        {
+            return Some(ReplicatorEvent::ResultQueued(attempt_id));
+        }
         let (attempt_id, result) = self.committer.next_ended()?;
+        self.unannounced.retain(|&it| it != attempt_id);
         Some(ReplicatorEvent::CommitEnded(attempt_id, result.map(Committed::At)))
     }
 
@@ -145,15 +162,17 @@ impl Replicator {
         ctx: &mut Context,
         peers: &mut Peers,
         store: &mut Store,
-        stage: (OwnerId, u32),
+        stage: StageId,
         plan: StagePlan,
     ) {
+        self.pusher.targets().follow_plan(stage, &plan);
         self.stage_plans.set(stage, plan);
         self.start_commits(ctx, peers, store);
     }
 
     fn start_commits(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
         while let Some((request, plan)) = self.stage_plans.next_released() {
+            self.unannounced.extend(request.may_wait_under(&plan).then_some(request.attempt_id));
             if let Some((stripe, set)) = self.committer.start(ctx, peers, store, &mut self.pusher, request, plan) {
                 self.track(ctx, peers, store, stripe, set);
             }
@@ -182,6 +201,7 @@ impl Replicator {
 
     pub fn forget_dead_owners(&mut self, ctx: &Context) {
         self.stage_plans.forget_dead_owners(ctx);
+        self.pusher.targets().forget_dead_owners(ctx);
     }
 
     pub fn end_job(&mut self, job: JobId) {
@@ -371,7 +391,7 @@ impl Replicator {
         while let Some(ended) = self.pusher.next_ended() {
             match ended.reason {
                 PushReason::SecondReplica { .. } => {
-                    self.stage_plans.note_taker(ctx.now(), ended.stripe.attempt_id, ended.holder);
+                    self.stage_plans.note_taker(ctx.now(), ended.stripe.attempt_id, ended.holder, ended.took);
                     let set = ReplicaSet::new(ended.holder, true).recomputable_if(ended.is_recomputable);
                     self.track(ctx, peers, store, ended.stripe.clone(), set);
                     self.committer.on_push_ended(ctx, peers, store, &mut self.pusher, ended);
@@ -400,8 +420,59 @@ impl Replicator {
         self.table.check_invariants(|stripe| store.parts().bytes_of(stripe));
         self.gaps.check_invariants(&self.table);
         self.committer.check_invariants(&self.pusher);
+        self.pusher.check_invariants();
         self.repairer.check_invariants(store, &self.pusher);
         self.scrubber.check_invariants(store);
+    }
+}
+
+/// These methods send the stripes of new results in batches, and answer the batches that come here.
+impl Replicator {
+    pub fn has_queued_pushes(&self) -> bool {
+        !self.pusher.outboxes.is_idle()
+    }
+
+    pub fn has_batches_to_send(&self) -> bool {
+        self.pusher.outboxes.has_batches_to_send()
+    }
+
+    /// Unless the outboxes are open, stripes wait for the further results of each stage that `has_tasks` here.
+    pub fn send_batches(
+        &mut self,
+        ctx: &mut Context,
+        store: &Store,
+        is_open: bool,
+        has_tasks: impl Fn(StageId) -> bool,
+    ) {
+        self.pusher.outboxes.flush_ended_stages(ctx.now(), has_tasks);
+        // Work that may bring this node down would take the unsaved results with it.
+        self.pusher.send_batches(ctx, store, is_open || self.pusher.refuges.is_exposed());
+        self.are_outboxes_full = self.pusher.outboxes.are_full(ctx);
+    }
+
+    pub fn flush_result(&mut self, attempt_id: AttemptId) {
+        self.pusher.outboxes.flush(|push| push.attempt_id == attempt_id);
+    }
+
+    pub fn tick_outboxes(&mut self, ctx: &mut Context) {
+        self.pusher.outboxes.tick(ctx.now());
+        self.receiver.send_all_answers(ctx);
+        self.stage_plans.report_stragglers(ctx, self.pusher.results_behind_sinks());
+        self.are_outboxes_full = self.pusher.outboxes.are_full(ctx);
+        self.are_outboxes_behind = self.pusher.longest_in_outboxes(ctx.now()) >= OUTBOXES_ARE_BEHIND_AFTER;
+    }
+
+    pub fn are_outboxes_behind(&self) -> bool {
+        self.are_outboxes_behind
+    }
+
+    pub fn unsent_results(&self) -> Set<AttemptId> {
+        self.pusher.unsent_results()
+    }
+
+    /// Call this when a push arrives, whatever becomes of it.
+    pub fn follow_batch(&mut self, ctx: &mut Context, from: NodeId, is_amid_batch: bool) {
+        self.receiver.follow_batch(ctx, from, is_amid_batch);
     }
 }
 

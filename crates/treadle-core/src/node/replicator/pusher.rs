@@ -3,11 +3,16 @@
 //! A push ends when some node has acknowledged that it keeps the replica, or when no node is left to try. A replica
 //! that a commit needs goes to the machine of the other replica only if every other machine has been given up on. Which
 //! replicas to push is decided by the `committer` for a new result, and by the `repair_planner` afterwards.
+//!
+//! The stripes of a new result go through the `outboxes`, and any other push leaves at once. A stripe that has not left depends on
+//! nobody: its sink is neither watched nor judged, and it is aimed elsewhere for free. Only one that has left can be *hedged*, by
+//! sending it again to another node. That cannot feed an overload, since a sink is then sent nothing more until that batch has arrived.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::outboxes::{BatchId, Outboxes, Queued};
 use super::refuges::Refuges;
 use super::repair_planner::Goal;
 use super::replica_table::ReplicaSet;
@@ -21,23 +26,30 @@ use crate::node::store::{Store, StripeId};
 use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
-    NodeToNode, PushBody, PushOrigin, PushResult, RESERVE_FROM_BYTES, RepairOrigin, RequestId,
+    Message, NodeToNode, PushBody, PushOrigin, PushResult, RESERVE_FROM_BYTES, RepairOrigin, RequestId,
 };
 use crate::protocol::replica_locations::Holders;
 use crate::protocol::segment::Segment;
+use crate::protocol::striping::StageId;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{RETRY_REPAIR_AFTER, SEARCH_FOR_ROOM_FOR};
+use crate::protocol::timing::{BATCH_STALLS_AFTER, RETRY_REPAIR_AFTER, SEARCH_FOR_ROOM_FOR};
+use crate::transport::Receipt;
 use crate::{Map, Set};
 
 /// However long the search for room has taken, it goes on until this many nodes have refused a replica. It then goes on
 /// to new machines, until this many machines have. A cluster with several zones has no such limit.
 const LEAST_REFUSALS: usize = 8;
+/// A stripe that has been hedged may meet a second slow sink, and would then hold up its result for as long as that one takes.
+const MOST_HEDGES_OF_A_STRIPE: u8 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Pusher {
     targets: TargetSelector,
     pub refuges: Refuges,
+    pub outboxes: Outboxes,
     outgoing: Map<RequestId, Outgoing>,
+    /// The sinks that have yet to receive a batch which was hedged.
+    backed_up: Map<NodeId, Receipt>,
     ended: VecDeque<EndedPush>,
     abandoned: Map<RequestId, AbandonedPush>,
 }
@@ -75,12 +87,24 @@ pub(super) enum PushReason {
     Repair(Goal),
 }
 
+/// How a stripe of a new result goes through the outboxes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Queueing {
+    pub stage: StageId,
+    /// It may wait for later results' stripes, until it first leaves.
+    pub may_wait: bool,
+    pub since: Time,
+    pub has_left: bool,
+}
+
 #[derive(Debug)]
 pub(super) struct EndedPush {
     pub stripe: StripeId,
     pub reason: PushReason,
     /// The node that keeps the replica, if any node does.
     pub holder: Option<NodeId>,
+    /// How long the replica was on its way to that node.
+    pub took: Duration,
     pub met_full_nodes: bool,
     pub met_stalled_disk: bool,
     pub is_recomputable: bool,
@@ -104,8 +128,9 @@ struct Push {
     asked_for_room: Vec<NodeId>,
     /// The nodes whose disks were stalled, each with when to try it again.
     stalled: Vec<(NodeId, Time)>,
-    /// The push has been withdrawn from a slow node. That is done only once.
-    is_hedged: bool,
+    /// How many times the push has been withdrawn from a slow node after it had left.
+    hedges: u8,
+    queueing: Option<Queueing>,
     /// Until this time, full nodes are asked again.
     seeks_room_until: Time,
 }
@@ -113,9 +138,18 @@ struct Push {
 #[derive(Debug)]
 struct Outgoing {
     push: Push,
-    /// The node that the replica was sent to, or `None` while the push waits for a node or a disk to recover.
+    /// The node that the replica is aimed at, or `None` while the push waits for a node or a disk to recover.
     to: Option<NodeId>,
-    sent_at: Time,
+    aimed_at: Time,
+    passage: Passage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Passage {
+    /// The push left when it was aimed, if it is aimed at any node.
+    Alone,
+    Queued,
+    InBatch(BatchId),
 }
 
 /// A new result's replica that was sent to another node instead. The first node may store it after all, and then counts
@@ -128,8 +162,17 @@ struct AbandonedPush {
 }
 
 impl Outgoing {
-    fn transfer(&self, now: Time) -> Transfer {
-        Transfer { took: now - self.sent_at, bytes: self.push.body.contents().bytes() }
+    fn transfer(&self, now: Time, outboxes: &Outboxes) -> Transfer {
+        match self.passage {
+            Passage::InBatch(batch) => outboxes.transfer(now, batch),
+            Passage::Alone => Transfer { took: now - self.aimed_at, bytes: self.push.body.contents().bytes() },
+            Passage::Queued => Transfer { took: Duration::ZERO, bytes: 0 },
+        }
+    }
+
+    fn may_be_aimed_again(&self) -> bool {
+        let most_hedges = if self.passage == Passage::Alone { 1 } else { MOST_HEDGES_OF_A_STRIPE };
+        self.passage == Passage::Queued || self.push.hedges < most_hedges
     }
 }
 
@@ -147,19 +190,43 @@ impl Pusher {
     }
 
     pub fn in_flight(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
-        self.outgoing.values().filter_map(move |outgoing| Some((outgoing.to?, outgoing.transfer(now))))
+        let alone = self.outgoing.values().filter(|it| it.passage == Passage::Alone);
+        let alone = alone.filter_map(move |it| Some((it.to?, it.transfer(now, &self.outboxes))));
+        alone.chain(self.outboxes.telling_transfers(now))
+    }
+
+    /// Returns the results with a stripe that has yet to have its first turn.
+    pub fn unsent_results(&self) -> Set<AttemptId> {
+        let is_unsent =
+            |it: &&Outgoing| it.passage == Passage::Queued && it.push.queueing.is_some_and(|it| !it.has_left);
+        self.outgoing.values().filter(is_unsent).map(|it| it.push.stripe.attempt_id).collect()
+    }
+
+    /// Returns the results that wait only for sinks with batches in flight, and not for any turn, each with those sinks.
+    pub fn results_behind_sinks(&self) -> Map<AttemptId, Vec<NodeId>> {
+        let (busy, mut results) = (self.outboxes.busy_sinks(), Map::<AttemptId, Vec<NodeId>>::default());
+        for Outgoing { push, to, .. } in self.outgoing.values().filter(|it| it.passage != Passage::Alone) {
+            results.entry(push.stripe.attempt_id).or_default().extend(*to);
+        }
+        results.retain(|_, sinks| sinks.iter().all(|sink| busy.contains(sink)));
+        results
+    }
+
+    /// Returns the age of the oldest stripe that went into the outboxes, and that no node has taken yet.
+    pub fn longest_in_outboxes(&self, now: Time) -> Duration {
+        self.outgoing.values().filter_map(|it| Some(now - it.push.queueing?.since)).max().unwrap_or_default()
     }
 
     /// Whether the second replica of an irreplaceable result has been in flight since this time or earlier.
     pub fn has_unguarded_commits(&self, since: Time) -> bool {
         let is_unguarded = |it: &Outgoing| matches!(it.push.origin, PushOrigin::Commit { is_recomputable: false });
-        self.outgoing.values().any(|it| it.to.is_some() && it.sent_at <= since && is_unguarded(it))
+        self.outgoing.values().any(|it| it.to.is_some() && it.aimed_at <= since && is_unguarded(it))
     }
 
     /// Returns for how long the oldest push has been in flight to a node that has not refused its latest replica.
     pub fn longest_promising_push(&self, now: Time) -> Duration {
-        let promising = self.in_flight(now).filter(|&(node, _)| !self.targets.has_refused(node));
-        promising.map(|(_, transfer)| transfer.took).max().unwrap_or_default()
+        let promising = self.outgoing.values().filter(|it| it.to.is_some_and(|node| !self.targets.has_refused(node)));
+        promising.map(|it| it.transfer(now, &self.outboxes).took).max().unwrap_or_default()
     }
 
     pub fn push_second_replica(
@@ -168,12 +235,13 @@ impl Pusher {
         peers: &mut Peers,
         store: &Store,
         replica: Replica,
-        intended: NodeId,
+        (intended, queueing): (NodeId, Option<Queueing>),
         (is_optional, is_recomputable, seeks_room_until): (bool, bool, Time),
     ) {
         let (reason, except) = (PushReason::SecondReplica { intended, is_optional }, Holders::from_elem(ctx.me(), 1));
         let push = Push {
             seeks_room_until,
+            queueing,
             ..Push::new(replica.whole(), reason, PushOrigin::Commit { is_recomputable }, except)
         };
         let is_in_wrong_zone = peers.membership().spans_zones() && intended.shares_zone_with(ctx.me());
@@ -230,19 +298,55 @@ impl Pusher {
 
     fn send(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, push: Push, to: Option<NodeId>) {
         let id = ctx.new_request_id();
+        let (bytes, mut passage) = (push.body.contents().bytes(), Passage::Alone);
         if let Some(node) = to {
-            peers.watch(ctx, node);
-            match push.body.contents().bytes() {
+            match push.queueing {
                 _ if matches!(push.body, PushBody::InSteps(_)) => {
                     ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes: step_bytes(ctx) })
                 }
-                bytes if bytes >= ctx.scale().of(RESERVE_FROM_BYTES) => {
+                _ if bytes >= ctx.scale().of(RESERVE_FROM_BYTES) => {
                     ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes })
                 }
-                _ => push.send_bytes(ctx, store, &self.refuges, node, id),
+                Some(Queueing { stage, may_wait, since, has_left }) => {
+                    let (attempt_id, waits_for) = (push.stripe.attempt_id, (may_wait && !has_left).then_some(stage));
+                    self.outboxes.add(node, Queued { id, attempt_id, bytes, waits_for, since });
+                    passage = Passage::Queued;
+                }
+                None => push.send_bytes(ctx, store, &self.refuges, node, id),
+            }
+            if passage == Passage::Alone {
+                peers.watch(ctx, node);
             }
         }
-        self.outgoing.insert(id, Outgoing { push, to, sent_at: ctx.now() });
+        self.outgoing.insert(id, Outgoing { push, to, aimed_at: ctx.now(), passage });
+    }
+
+    pub fn send_batches(&mut self, ctx: &mut Context, store: &Store, is_open: bool) {
+        for (batch, sink, ids) in self.outboxes.take_batches(ctx, is_open) {
+            let mut messages = Vec::with_capacity(ids.len());
+            for (nth, &id) in ids.iter().enumerate() {
+                let Outgoing { push, passage, .. } = self.outgoing.get_mut(&id).expect("an ended push is not queued");
+                *passage = Passage::InBatch(batch);
+                push.queueing.iter_mut().for_each(|it| it.has_left = true);
+                messages.push(push.message(ctx, store, &self.refuges, (sink, id), nth + 1 < ids.len()));
+            }
+            ctx.transport.send_together(sink.into(), messages.into_iter().map(Message::NodeToNode).collect());
+        }
+    }
+
+    /// Forgets where a push is aimed, without its having been answered.
+    fn take(&mut self, id: RequestId) -> Option<Outgoing> {
+        let outgoing = self.outgoing.remove(&id)?;
+        match (outgoing.passage, outgoing.to) {
+            (Passage::Queued, Some(sink)) => self.outboxes.remove(sink, id),
+            (Passage::InBatch(batch), _) => _ = self.outboxes.forget_push_of(batch),
+            _ => {}
+        }
+        Some(outgoing)
+    }
+
+    fn is_slow(&self, ctx: &Context, peers: &Peers, node: NodeId) -> bool {
+        peers.is_slow(ctx, node) || self.backed_up.contains_key(&node)
     }
 
     /// The target is ready for the push's bytes, and has those before `from` already.
@@ -280,7 +384,7 @@ impl Pusher {
 
     fn withdraw(&mut self, ctx: &mut Context, to: NodeId, id: RequestId) {
         ctx.send_to_node(to, NodeToNode::WithdrawPush(id));
-        self.outgoing.remove(&id).into_iter().for_each(|outgoing| self.end(outgoing.push, None));
+        self.take(id).into_iter().for_each(|outgoing| self.end(outgoing.push, None));
     }
 
     fn try_next_target(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, mut push: Push) {
@@ -380,9 +484,13 @@ impl Pusher {
             is_allowed(node) && push.refused_by.iter().all(|refuser| refuser.machine() != node.machine())
         };
         let preferred = match push.reason {
-            PushReason::SecondReplica { intended, .. } => self
-                .targets
-                .choose_in_node_set(ctx, peers, job, is_promising)
+            PushReason::SecondReplica { intended, .. } => push
+                .queueing
+                .and_then(|Queueing { stage, .. }| {
+                    let is_ready = |node| is_promising(node) && !self.backed_up.contains_key(&node);
+                    self.targets.choose_in_stage(ctx, peers, (stage, push.stripe.indices.start), is_ready)
+                })
+                .or_else(|| self.targets.choose_in_node_set(ctx, peers, job, is_promising))
                 .or_else(|| self.targets.fallback_for(ctx, peers, intended).filter(|&node| is_promising(node))),
             PushReason::Repair(Goal::CheckpointReplica { on }) => {
                 return Some(on).filter(|&node| is_allowed(node) && can_take_replicas(ctx, peers, node));
@@ -404,7 +512,7 @@ impl Pusher {
         push: &Push,
         to: NodeId,
     ) -> Option<NodeId> {
-        if !peers.is_slow(ctx, to) || push.is_hedged || !matches!(push.reason, PushReason::SecondReplica { .. }) {
+        if !self.is_slow(ctx, peers, to) || !matches!(push.reason, PushReason::SecondReplica { .. }) {
             return None;
         }
         let me = ctx.me();
@@ -416,7 +524,7 @@ impl Pusher {
         let (is_untried, now) = (push.untried(ctx.now(), peers), ctx.now());
         let is_allowed =
             |node: NodeId| node != to && is_as_safe(node) && is_untried(node) && !push.is_stalled(now, node);
-        self.next_target(ctx, peers, store, push, is_allowed).filter(|&node| !peers.is_slow(ctx, node))
+        self.next_target(ctx, peers, store, push, is_allowed).filter(|&node| !self.is_slow(ctx, peers, node))
     }
 
     fn end(&mut self, push: Push, holder: Option<NodeId>) {
@@ -435,12 +543,15 @@ impl Pusher {
             self.abandoned.insert(id, AbandonedPush { is_stored: true, ..abandoned });
         }
         let Some(outgoing @ Outgoing { to: Some(node), .. }) = self.outgoing.remove(&id) else { return };
-        let (transfer, mut push) = (outgoing.transfer(ctx.now()), outgoing.push);
+        let (transfer, mut push) = (outgoing.transfer(ctx.now(), &self.outboxes), outgoing.push);
+        if let Passage::InBatch(batch) = outgoing.passage {
+            self.outboxes.on_answered(ctx.now(), batch);
+        }
         match result {
             PushResult::Stored => {
                 peers.record_transfer(ctx, node, transfer);
                 self.targets.forget_refusals_by(node);
-                return self.end(push, Some(node));
+                return self.ended.push_back(EndedPush { took: transfer.took, ..push.ended(Some(node)) });
             }
             // Only the receiver has verified these bytes, so the damage may be this node's. It may also be that disk's.
             PushResult::Damaged if matches!(push.body, PushBody::InSteps(_)) => {
@@ -470,20 +581,33 @@ impl Pusher {
     /// Sends the pushes whose targets are unhealthy or slow to other nodes.
     pub fn review(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store) {
         let (mut stuck, mut slow) = (Vec::new(), Vec::new());
+        self.backed_up.retain(|_, receipt| !ctx.transport.is_delivered(*receipt));
         for (&id, outgoing) in &self.outgoing {
-            match outgoing.to {
-                Some(node) if peers.is_healthy(ctx, node) => {
-                    peers.watch(ctx, node);
-                    slow.extend(peers.is_slow(ctx, node).then_some((id, node)));
+            let is_possible = |&node: &NodeId| match outgoing.passage {
+                Passage::Queued => {
+                    can_take_replicas(ctx, peers, node) && !store.is_abandoned(ctx, outgoing.push.stripe.attempt_id)
                 }
-                _ => stuck.push(id),
+                Passage::Alone | Passage::InBatch(_) => peers.is_healthy(ctx, node),
+            };
+            let Some(node) = outgoing.to.filter(is_possible) else {
+                stuck.push(id);
+                continue;
+            };
+            if outgoing.passage == Passage::Alone
+                || outgoing.transfer(ctx.now(), &self.outboxes).took >= BATCH_STALLS_AFTER
+            {
+                peers.watch(ctx, node);
             }
+            slow.extend((outgoing.may_be_aimed_again() && self.is_slow(ctx, peers, node)).then_some((id, node)));
         }
         if !stuck.is_empty() {
             peers.probe_for_isolation(ctx);
         }
+        stuck.sort_unstable();
+        slow.sort_unstable();
+        let mut recalled = Map::default();
         for id in stuck {
-            let push = self.abandon(id);
+            let push = self.abandon(id, &mut recalled);
             self.try_next_target(ctx, peers, store, push);
         }
         // A node that is not watched is never given up on, and so would be waited for without end.
@@ -495,18 +619,30 @@ impl Pusher {
         }
         for (id, node) in slow {
             if let Some(faster) = self.faster_target(ctx, peers, store, &self.outgoing[&id].push, node) {
-                let push = self.abandon(id);
-                ctx.counters.transfers_hedged += 1;
-                self.send(ctx, peers, store, Push { is_hedged: true, ..push }, Some(faster));
+                let has_left = self.outgoing[&id].passage != Passage::Queued;
+                let push = self.abandon(id, &mut recalled);
+                ctx.counters.transfers_hedged += u64::from(has_left);
+                self.send(ctx, peers, store, Push { hedges: push.hedges + u8::from(has_left), ..push }, Some(faster));
             }
+        }
+        // A stripe keeps all of its result in memory, and would do so uncounted until its late sink had acknowledged it.
+        for (sink, ids) in recalled {
+            let is_recalled =
+                |it: &Message| matches!(it, Message::NodeToNode(NodeToNode::Push { id, .. }) if ids.contains(id));
+            ctx.transport.withdraw(sink.into(), is_recalled);
+            self.backed_up.insert(sink, ctx.transport.request_receipt(sink.into()));
         }
         self.abandoned.retain(|_, it| peers.is_addressable(ctx, it.to) && store.parts().bytes_of(&it.stripe) > 0);
     }
 
-    fn abandon(&mut self, id: RequestId) -> Push {
-        let Outgoing { push, to, .. } = self.outgoing.remove(&id).expect("the push was just listed");
+    /// A push that has left in a batch is added to `recalled`.
+    fn abandon(&mut self, id: RequestId, recalled: &mut Map<NodeId, Set<RequestId>>) -> Push {
+        let Outgoing { push, to, passage, .. } = self.take(id).expect("the push was just listed");
+        if let (Some(sink), Passage::InBatch(_)) = (to, passage) {
+            recalled.entry(sink).or_default().insert(id);
+        }
         // The receiver of any other push announces itself.
-        if let (Some(to), PushOrigin::Commit { .. }) = (to, &push.origin) {
+        if let (Some(to), PushOrigin::Commit { .. }) = (to.filter(|_| passage != Passage::Queued), &push.origin) {
             self.abandoned.insert(id, AbandonedPush { to, stripe: push.stripe.clone(), is_stored: false });
         }
         push
@@ -516,6 +652,14 @@ impl Pusher {
     pub fn take_late_holders(&mut self, is_ready: impl Fn(&StripeId) -> bool) -> Vec<(NodeId, StripeId)> {
         let late = self.abandoned.extract_if(|_, it| it.is_stored && is_ready(&it.stripe));
         late.map(|(_, it)| (it.to, it.stripe)).collect()
+    }
+
+    pub fn check_invariants(&self) {
+        self.outboxes.check_invariants(self.outgoing.iter().filter_map(|(&id, it)| match it.passage {
+            Passage::Alone => None,
+            Passage::Queued => Some((id, it.to?, None)),
+            Passage::InBatch(batch) => Some((id, it.to?, Some(batch))),
+        }));
     }
 }
 
@@ -533,7 +677,6 @@ fn is_spare(reason: PushReason) -> bool {
 impl Push {
     fn new((stripe, body): (StripeId, PushBody), reason: PushReason, origin: PushOrigin, except: Holders) -> Self {
         let (lacking, refused_by, first_refused_at, stalled) = Default::default();
-        let (could_make_room, is_hedged) = (Some(Vec::new()), false);
         Self {
             stripe,
             body,
@@ -543,10 +686,11 @@ impl Push {
             lacking,
             refused_by,
             first_refused_at,
-            could_make_room,
+            could_make_room: Some(Vec::new()),
             asked_for_room: Vec::new(),
             stalled,
-            is_hedged,
+            hedges: 0,
+            queueing: None,
             seeks_room_until: Time(0),
         }
     }
@@ -554,7 +698,15 @@ impl Push {
     fn ended(self, holder: Option<NodeId>) -> EndedPush {
         let Self { stripe, reason, origin, refused_by, .. } = self;
         let (met_full_nodes, is_recomputable) = (!refused_by.is_empty(), origin.is_recomputable());
-        EndedPush { stripe, reason, holder, met_full_nodes, met_stalled_disk: false, is_recomputable }
+        EndedPush {
+            stripe,
+            reason,
+            holder,
+            took: Duration::ZERO,
+            met_full_nodes,
+            met_stalled_disk: false,
+            is_recomputable,
+        }
     }
 
     /// No node is left to try. Asks the full nodes that can to make room, and returns whether any is worth trying again.
@@ -577,13 +729,25 @@ impl Push {
     }
 
     fn send_bytes(&self, ctx: &mut Context, store: &Store, refuges: &Refuges, to: NodeId, id: RequestId) {
+        let message = self.message(ctx, store, refuges, (to, id), false);
+        ctx.send_to_node(to, message);
+    }
+
+    fn message(
+        &self,
+        ctx: &mut Context,
+        store: &Store,
+        refuges: &Refuges,
+        (to, id): (NodeId, RequestId),
+        is_amid_batch: bool,
+    ) -> NodeToNode {
         let StripeId { attempt_id, indices } = self.stripe.clone();
         let (body, origin, job) = (self.body.clone(), self.origin.clone(), store.job_of(attempt_id));
         ctx.counters.bytes_pushed += body.contents().bytes();
         let needs_room = self.asked_for_room.contains(&to);
         // A node that is known to be exposed is sent such a replica only because no other would take it.
         let seeks_refuge = self.seeks_refuge(refuges) && !refuges.is_known_exposed(to);
-        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, indices, body, origin, needs_room, seeks_refuge });
+        NodeToNode::Push { id, attempt_id, job, indices, body, origin, needs_room, seeks_refuge, is_amid_batch }
     }
 
     /// Whether this replica may be the only one on a node that is not exposed.

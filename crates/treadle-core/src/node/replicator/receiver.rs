@@ -2,6 +2,9 @@
 //!
 //! A push is acknowledged only after the store has admitted its replica. A replica that comes from a repair is also
 //! announced to the other holders and to the owner, because the node that pushed it may be about to leave.
+//!
+//! The pushes of a batch are acknowledged together, when the last has come. A batch that comes slowly is acknowledged at each tick
+//! as far as it has come, in the packet that its channel sends then anyway.
 
 use super::replica_table::{ReplicaSet, ReplicaTable};
 use crate::Map;
@@ -18,9 +21,30 @@ use crate::protocol::timing::DISK_UNUSABLE_AFTER;
 pub(super) struct Receiver {
     /// The pushes that have arrived and have not been answered, by their sender and id, each with when it arrived.
     unanswered: Map<(NodeId, RequestId), (StripeId, PushOrigin, Time)>,
+    /// The nodes that are amid a batch, each with those of its pushes that have been stored and not acknowledged.
+    held: Map<NodeId, Vec<RequestId>>,
+}
+
+fn acknowledge(ctx: &mut Context, to: NodeId, ids: impl IntoIterator<Item = RequestId>) {
+    for id in ids {
+        let reply = NodeToNode::Pushed { id, push_result: PushResult::Stored };
+        ctx.transport.send_reply(to.into(), Message::NodeToNode(reply));
+    }
 }
 
 impl Receiver {
+    pub fn follow_batch(&mut self, ctx: &mut Context, from: NodeId, is_amid_batch: bool) {
+        if is_amid_batch {
+            self.held.entry(from).or_default();
+        } else {
+            acknowledge(ctx, from, self.held.remove(&from).unwrap_or_default());
+        }
+    }
+
+    pub fn send_all_answers(&mut self, ctx: &mut Context) {
+        self.held.drain().for_each(|(to, ids)| acknowledge(ctx, to, ids));
+    }
+
     /// Declines a push, or returns true. The caller must then call `answer` later. `unverified` has the replica's bytes, unless
     /// they have been checked already.
     pub fn accept(
@@ -120,12 +144,10 @@ impl Receiver {
                 store.report_added(ctx, stripe.clone());
             }
         }
-        let reply = NodeToNode::Pushed { id, push_result };
-        match (origin, push_result) {
-            (PushOrigin::Commit { .. }, PushResult::Stored) => {
-                ctx.transport.send_reply(from.into(), Message::NodeToNode(reply))
-            }
-            _ => ctx.send_to_node(from, reply),
+        match (origin, push_result, self.held.get_mut(&from)) {
+            (PushOrigin::Commit { .. }, PushResult::Stored, Some(held)) => held.push(id),
+            (PushOrigin::Commit { .. }, PushResult::Stored, None) => acknowledge(ctx, from, [id]),
+            _ => ctx.send_to_node(from, NodeToNode::Pushed { id, push_result }),
         }
         stripe
     }

@@ -71,7 +71,7 @@ impl Repairer {
         {
             co_holder.health = co_holder.health.max(Health::Suspect);
         }
-        view.co_holders.keys().for_each(|&node| peers.watch(ctx, node));
+        view.co_holders.keys().for_each(|&node| peers.rely_on(ctx, node));
         self.planner.assess(ctx.now(), table, &view);
         self.in_the_other_way.retain(|stripe| table.get(stripe).is_some());
         // A machine that this node has never talked to may be the only one left to take its replicas.

@@ -9,18 +9,15 @@ use std::time::Duration;
 
 use super::committer::CommitRequest;
 use crate::node::context::Context;
-use crate::protocol::ids::{AttemptId, NodeId, OwnerId};
+use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::message::NodeToOwner;
-use crate::protocol::striping::{LateTakers, ResultShape, StagePlan};
+use crate::protocol::striping::{LateTakers, ResultShape, StageId, StagePlan};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{STRIPE_IS_LATE_AFTER, STRIPE_STRAGGLES_AFTER, WAIT_FOR_STAGE_PLAN};
 use crate::{Map, Set};
 
 /// Only the last of so many stripes can have a straggler.
 const STRAGGLERS_ONE_IN: usize = 10;
-
-/// A stage is named by its owner, and by the number of pieces in each of its results.
-type StageId = (OwnerId, u32);
 
 #[derive(Debug, Default)]
 pub(super) struct StagePlans {
@@ -35,19 +32,20 @@ pub(super) struct StagePlans {
 #[derive(Debug)]
 struct Unreported {
     shape: ResultShape,
-    began_at: Time,
-    /// The nodes that have taken stripes, in order, each with when it did.
-    takers: Vec<(NodeId, Time)>,
+    /// The nodes that have taken stripes, each with how long its batch was in flight. Waiting for a turn makes no sink late.
+    takers: Vec<(NodeId, Duration)>,
+    last_taken_at: Time,
 }
 
 impl Unreported {
-    fn late_takers(&self) -> LateTakers {
+    fn late_takers(&mut self) -> LateTakers {
+        self.takers.sort_by_key(|&(_, took)| took);
         let Some(&(_, median)) = self.takers.get(self.takers.len().saturating_sub(1) / 2) else {
             return LateTakers::default();
         };
         let later_by = |least: Duration, most: usize| {
-            let from = median + ((median - self.began_at) / 2).max(least);
-            let late = self.takers.iter().rev().take(most).filter(|&&(_, at)| at > from);
+            let from = median + (median / 2).max(least);
+            let late = self.takers.iter().rev().take(most).filter(|&&(_, took)| took > from);
             Set::from_iter(late.map(|&(node, _)| node)).into_iter().collect()
         };
         LateTakers {
@@ -78,7 +76,7 @@ impl StagePlans {
                 return self.held.push((request, ctx.now() + WAIT_FOR_STAGE_PLAN));
             }
             Some(_) => {
-                let unreported = Unreported { shape: shape(), began_at: ctx.now(), takers: Vec::new() };
+                let unreported = Unreported { shape: shape(), takers: Vec::new(), last_taken_at: ctx.now() };
                 self.unreported.insert(request.attempt_id, unreported);
             }
         }
@@ -92,14 +90,29 @@ impl StagePlans {
         Some((request, plan))
     }
 
-    pub fn note_taker(&mut self, now: Time, attempt_id: AttemptId, taker: Option<NodeId>) {
+    pub fn note_taker(&mut self, now: Time, attempt_id: AttemptId, taker: Option<NodeId>, took: Duration) {
         if let Some(unreported) = self.unreported.get_mut(&attempt_id) {
-            unreported.takers.extend(taker.map(|node| (node, now)));
+            unreported.takers.extend(taker.map(|node| (node, took)));
+            unreported.last_taken_at = now;
+        }
+    }
+
+    /// Reports at once the results that have long waited for a few sinks alone. Later results pile up behind those sinks until the
+    /// owner has given them fewer indices.
+    pub fn report_stragglers(&mut self, ctx: &mut Context, awaited: Map<AttemptId, Vec<NodeId>>) {
+        for (attempt_id, sinks) in awaited {
+            let Some(Unreported { takers, last_taken_at, .. }) = self.unreported.get_mut(&attempt_id) else { continue };
+            let waited = ctx.now() - *last_taken_at;
+            if sinks.len() < takers.len() && waited > STRIPE_STRAGGLES_AFTER {
+                let longest = takers.iter().map(|&(_, took)| took).max().unwrap_or_default();
+                takers.extend(sinks.into_iter().map(|sink| (sink, longest + waited)));
+                self.report_shape(ctx, attempt_id);
+            }
         }
     }
 
     pub fn report_shape(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
-        if let Some(unreported) = self.unreported.remove(&attempt_id) {
+        if let Some(mut unreported) = self.unreported.remove(&attempt_id) {
             let (late, shape) = (unreported.late_takers(), unreported.shape);
             ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::StageResult { shape, late });
         }

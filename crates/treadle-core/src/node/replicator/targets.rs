@@ -14,7 +14,7 @@ use crate::node::cluster::{Grid, LocalHealth, Peers};
 use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, JobId, NodeId};
 use crate::protocol::member::MemberStatus;
-use crate::protocol::striping::{STRIPE_FROM_PIECES, StagePlan, Striping};
+use crate::protocol::striping::{STRIPE_FROM_PIECES, StageId, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
@@ -34,6 +34,8 @@ pub(super) struct TargetSelector {
     used_at: Time,
     /// The nodes of each job that is confined to some. None of these lists is empty.
     node_sets: Map<JobId, Arc<[NodeId]>>,
+    /// The latest map of each stage that this node makes results for.
+    stage_maps: Map<StageId, Striping>,
     /// When each node last refused a replica, unless it has stored one since.
     refused_at: Map<NodeId, Time>,
 }
@@ -45,6 +47,34 @@ impl TargetSelector {
 
     pub fn set_node_set(&mut self, job: JobId, nodes: Arc<[NodeId]>) {
         _ = if nodes.is_empty() { self.node_sets.remove(&job) } else { self.node_sets.insert(job, nodes) };
+    }
+
+    pub fn follow_plan(&mut self, stage: StageId, plan: &StagePlan) {
+        _ = match plan {
+            StagePlan::Direct(map) => self.stage_maps.insert(stage, map.clone()),
+            _ => self.stage_maps.remove(&stage),
+        };
+    }
+
+    pub fn forget_dead_owners(&mut self, ctx: &Context) {
+        self.stage_maps.retain(|&(owner, _), _| !ctx.is_dead(owner));
+    }
+
+    /// Chooses another sink for a stripe that begins at `index`. That is the one which its stage's latest map names, since the readers
+    /// will go there. Failing that it is any of the stage's sinks, so that no one node gets all that a late one would have.
+    pub fn choose_in_stage(
+        &self,
+        ctx: &mut Context,
+        peers: &Peers,
+        (stage, index): (StageId, u32),
+        is_allowed: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let map = self.stage_maps.get(&stage)?;
+        let count = map.stripes().len() as u32;
+        let from = ctx.rng.u32(..count.max(1));
+        let stripes = [map.stripe_of(index)].into_iter().chain(from..count).chain(0..from);
+        let mut sinks = stripes.filter_map(|stripe| map.node_of(stripe));
+        sinks.find(|&node| is_allowed(node) && may_push_to(ctx, peers, node) && !peers.is_slow(ctx, node))
     }
 
     pub fn note_refusal(&mut self, now: Time, node: NodeId) {

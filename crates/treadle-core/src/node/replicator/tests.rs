@@ -44,6 +44,7 @@ impl Fixture {
 
     /// Returns the target and the id of each push that has been sent.
     fn pushes(&mut self) -> Vec<(NodeId, RequestId)> {
+        self.replicator.send_batches(&mut self.ctx, &self.store, true, |_| false);
         self.replicator.check_invariants(&self.store);
         let push = |(to, message)| if let NodeToNode::Push { id, .. } = message { Some((to, id)) } else { None };
         sent_to_nodes(&mut self.ctx).into_iter().filter_map(push).collect()
@@ -63,7 +64,9 @@ impl Fixture {
 
     /// Returns the holders of the first stripe, if the commit has ended.
     fn outcome(&mut self) -> Option<Result<Set<NodeId>, NoRoom>> {
-        let ReplicatorEvent::CommitEnded(_, result) = self.replicator.next_event()?;
+        let ReplicatorEvent::CommitEnded(_, result) = self.replicator.next_event()? else {
+            panic!("no stage has a plan")
+        };
         Some(result.map(|committed| match committed {
             Committed::At(locations) => locations.holders_of(0).into_iter().collect(),
             Committed::Restored => panic!("no rerun was committed"),

@@ -30,7 +30,7 @@ pub(super) use self::fallback::Arrival;
 use self::fallback::FallbackPaths;
 use self::fan_out::FanOut;
 use self::path_health::PathHealth;
-use self::relay::RelayMonitor;
+use self::relay::{RelayMonitor, watch_link};
 use self::route_table::RouteTable;
 use crate::node::cluster::{Peers, RelayRoute};
 use crate::node::context::Context;
@@ -84,7 +84,7 @@ impl Router {
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
         self.routes.tick(ctx, peers);
-        for (sender, frame) in self.relay.tick(ctx, peers, &mut self.routes) {
+        for (sender, frame) in self.relay.tick(ctx, peers, &mut self.routes, |node| self.fallback.has_heard(node)) {
             self.batcher.send_now(ctx, peers, sender, frame);
         }
         self.fan_out.tick(ctx.now());
@@ -148,6 +148,9 @@ impl Router {
             }
             addressee => peers.node_of(addressee),
         };
+        if peers.is_dormant(node) {
+            return;
+        }
         if self.fallback.is_relayed(node) {
             self.fallback.send(ctx.now(), node, routed_frame);
             return self.flush_fallback(ctx, peers);
@@ -182,7 +185,7 @@ impl Router {
     /// Returns the same as `grid_relay_to`, and has the failure detector watch the relay.
     fn watched_relay_to(&mut self, ctx: &Context, peers: &mut Peers, node: NodeId) -> Option<NodeId> {
         let relay = self.grid_relay_to(ctx, peers, node).filter(|_| peers.is_addressable(ctx, node))?;
-        peers.watch(ctx, relay);
+        watch_link(ctx, peers, relay, self.fallback.has_heard(relay));
         Some(relay)
     }
 
@@ -252,7 +255,7 @@ impl Router {
     /// needed any more.
     pub fn review_fallback_paths(&mut self, ctx: &mut Context, peers: &mut Peers) {
         let health = PathHealth { ctx, peers, routes: &self.routes };
-        let is_failing = |&node: &NodeId| health.is_failing(&self.fallback, node);
+        let is_failing = |&node: &NodeId| !peers.is_dormant(node) && health.is_failing(&self.fallback, node);
         let failing: Set<NodeId> = peers.detector().watched_nodes().filter(is_failing).collect();
         self.fallback.tick(ctx.now(), &failing, &health);
         let announced = peers.membership().own().gateway;

@@ -30,6 +30,12 @@ struct Destination {
     is_blocked: bool,
 }
 
+/// Watches the link between a relay and one end. That only steers, since the ends probe each other, so in a crowd a link that
+/// is heard needs no probes of its own.
+pub(super) fn watch_link(ctx: &Context, peers: &mut Peers, node: NodeId, is_heard: bool) {
+    if is_heard { peers.rely_on(ctx, node) } else { peers.watch(ctx, node) }
+}
+
 impl RelayMonitor {
     pub fn note_sender(&mut self, now: Time, sender: NodeId, destination: NodeId) {
         self.destinations.entry(destination).or_default().senders.insert(sender, now);
@@ -37,13 +43,19 @@ impl RelayMonitor {
 
     /// Returns the status frames to send, each with its addressee. A change of status goes to every sender. A blockage
     /// is also repeated to each sender that goes on sending.
-    pub fn tick(&mut self, ctx: &Context, peers: &mut Peers, routes: &mut RouteTable) -> Vec<(NodeId, Frame)> {
+    pub fn tick(
+        &mut self,
+        ctx: &Context,
+        peers: &mut Peers,
+        routes: &mut RouteTable,
+        has_heard: impl Fn(NodeId) -> bool,
+    ) -> Vec<(NodeId, Frame)> {
         let (now, mut frames) = (ctx.now(), Vec::new());
         self.destinations.retain(|&node, destination| {
             let is_addressable = peers.is_addressable(ctx, node);
             if is_addressable {
                 routes.keep_direct(now, node);
-                peers.watch(ctx, node);
+                watch_link(ctx, peers, node, has_heard(node));
             }
             let is_blocked =
                 !is_addressable || peers.detector().is_late(now, node) || peers.detector().is_on_fallback_path(node);

@@ -72,6 +72,8 @@ use crate::{Map, Set};
 pub enum ObjectEvent {
     /// The record's list of watchers is full. Call [`Objects::retain_watchers`] to drop those that are no longer wanted.
     WatchersAtCapacity(RecordId),
+    /// Somebody has begun to wait directly for a record that was given to [`Objects::report_when_awaited`].
+    Awaited(RecordId),
     /// A read has missed a record whose replicas this process judges.
     ReadMissed(RecordId),
     /// An attempt's arguments are no longer in transit, so they no longer need this input list.
@@ -112,6 +114,8 @@ pub struct Objects {
     provisional: Map<RecordId, Option<Span>>,
     lookups: DriverLookups,
     unread_errors: UnreadErrors,
+    /// The pending records whose results wait in their nodes' outboxes, and that nobody has waited for directly.
+    unhurried: Set<RecordId>,
     /// Python's cycle collector is not run again before this time.
     next_cycle_collection_at: Time,
     events: VecDeque<ObjectEvent>,
@@ -122,6 +126,7 @@ impl Objects {
         Self {
             table: ObjectTable::new(me),
             puts: Default::default(),
+            unhurried: Default::default(),
             kept_arguments: Default::default(),
             spares_to_ask_for: Default::default(),
             nested: Default::default(),

@@ -24,6 +24,11 @@ pub enum Readability {
     Failed(Arc<Failure>),
 }
 
+/// A long list of inputs is what a stage's readers have, and they gain nothing from any one result.
+fn is_direct(watcher: Watcher) -> bool {
+    !matches!(watcher, Watcher::InputList(_) | Watcher::Candidates | Watcher::Heirs)
+}
+
 impl Objects {
     /// The status of the record as a whole. A record of which only some pieces are lost is `Saved`.
     pub fn status(&self, ctx: &Context, id: RecordId) -> Status {
@@ -128,9 +133,27 @@ impl Objects {
     /// Has a watcher fired when the record changes. The caller has found that the record is pending or being located.
     pub fn watch(&mut self, ctx: &Context, id: RecordId, watcher: Watcher) {
         self.subscribe_if_borrowed(ctx, id);
+        if !self.unhurried.is_empty() && is_direct(watcher) && self.unhurried.remove(&id) {
+            self.events.push_back(ObjectEvent::Awaited(id));
+        }
         // Waits that timed out leave their watchers behind. Pruning those before the list grows keeps the list bounded.
         if self.table.add_watcher(id, watcher) {
             self.events.push_back(ObjectEvent::WatchersAtCapacity(id));
+        }
+    }
+
+    /// Whether this is the record's first result, and nobody waits for it directly.
+    pub fn may_be_saved_at_leisure(&self, id: RecordId) -> bool {
+        self.get(id).is_some_and(|record| record.is_pending() && !record.watchers().iter().any(|&it| is_direct(it)))
+    }
+
+    /// Has [`ObjectEvent::Awaited`] raised for the record's next direct waiter, or withdraws that.
+    #[inline]
+    pub fn report_when_awaited(&mut self, id: RecordId, is_wanted: bool) {
+        if is_wanted {
+            self.unhurried.insert(id);
+        } else if !self.unhurried.is_empty() {
+            self.unhurried.remove(&id);
         }
     }
 

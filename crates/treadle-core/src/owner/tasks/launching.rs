@@ -276,6 +276,7 @@ impl Tasks {
     ) -> Option<NodeId> {
         self.note_possible_start(attempt_id, Repeat::LostAttempt);
         let node = self.remove_attempt(ctx, placement, attempt_id, None)?;
+        objects.report_when_awaited(attempt_id.record, false);
         self.discard_held_items(ctx, objects, attempt_id);
         let task = &self.table[attempt_id.record];
         if let Some(actor) = task.target.actor() {

@@ -60,6 +60,7 @@ mod missed_inputs;
 mod needed;
 mod predecessors;
 mod prospects;
+mod queued_results;
 mod repeats;
 mod rerun_notes;
 mod rerun_pacing;

@@ -61,6 +61,7 @@ impl Tasks {
         let dropped = calls_kept.as_deref().map(|kept| DroppedCalls { after, kept });
         let yielded = self.in_flight.get(attempt_id).map(|attempt| attempt.yielded).unwrap_or_default();
         let has_released_arguments = self.in_flight.get(attempt_id).is_some_and(|it| it.has_released_arguments);
+        objects.report_when_awaited(attempt_id.record, false);
         if self.remove_attempt(ctx, placement, attempt_id, took).is_none() {
             self.unwanted_reruns.remove(attempt_id);
             if let Some((actor, dropped)) = self.calls.take_withdrawn(attempt_id).zip(dropped) {

@@ -75,6 +75,8 @@ pub enum NodeToNode {
         needs_room: bool,
         /// The replica should not be kept by a node that is exposed to work which may bring it down.
         seeks_refuge: bool,
+        /// Further pushes of the same batch follow, and the answers should wait for the last, to share a packet.
+        is_amid_batch: bool,
         body: PushBody,
         origin: PushOrigin,
     },
@@ -347,6 +349,11 @@ pub enum GossipUpdate {
     Demand(super::Demand),
     /// Some node has stored a replica. From then on, every node that joins catches up before it is called ready.
     ReplicasExist,
+    /// One of the node's neighbours suspects it, so whoever relies on it should look. Each new doubt has a higher serial.
+    Doubt {
+        node: NodeId,
+        serial: u32,
+    },
 }
 
 impl GossipUpdate {

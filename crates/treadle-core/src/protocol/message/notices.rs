@@ -40,6 +40,9 @@ pub enum NodeToOwner {
     WorkerFrozen { attempt_id: AttemptId, is_given_up: bool },
     /// To a generator's owner: says that the frozen worker answers again.
     WorkerThawed(AttemptId),
+    /// To a task's owner: says that the attempt has ended after running for this long, and that its result waits in the outboxes.
+    /// `AttemptEnded` follows when the result is saved.
+    ResultQueued { attempt_id: AttemptId, took: Option<Duration> },
     /// To a task's owner: says that the attempt's result, or its next item, has waited `GIVE_UP_AFTER` to be saved.
     ResultStalled(AttemptId),
     /// To a task's owner: says that the attempt had begun when this worker was stopped, and that this node runs it again.

@@ -42,6 +42,8 @@ pub enum OwnerToNode {
     KeepReplicasOn(Arc<[crate::protocol::ids::NodeId]>),
     /// To a node that runs a stage's tasks: says how to stripe the owner's results of this many pieces from now on.
     PlanStage { pieces: u32, plan: crate::protocol::striping::StagePlan },
+    /// To a node that has sent `ResultQueued`: says that somebody waits for that result.
+    FlushResult(AttemptId),
     /// To a node that takes a large stage's stripes. Answered by `Room`, if the node has measured its disk.
     AskForRoom,
     /// Tells its own node what the sender has queued and has not placed. Each list replaces the last.

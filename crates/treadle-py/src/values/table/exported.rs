@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use smallvec::{SmallVec, smallvec};
+use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
 use super::ffi::ArrowArray;
 use super::schema::{Class, LastSchema, Schema};
@@ -81,7 +82,16 @@ fn unless_refused<T>(py: Python<'_>, result: PyResult<Option<T>>) -> PyResult<Op
 
 /// Writes these rows of each batch, in the form that suits their size.
 pub(super) fn store(schema: &Schema, batches: &Arc<Vec<ArrowArray>>, rows: &[Range<usize>]) -> Option<Tagged> {
-    match packed::write::table(schema, batches, rows) {
+    store_packed_below(SHARE_FROM_BYTES, schema, batches, rows)
+}
+
+pub(super) fn store_packed_below(
+    bytes: usize,
+    schema: &Schema,
+    batches: &Arc<Vec<ArrowArray>>,
+    rows: &[Range<usize>],
+) -> Option<Tagged> {
+    match packed::write::table(schema, batches, rows, bytes) {
         Some(body) => Some((Tag::PackedTable, smallvec![Part::Owned(body)])),
         None => write::table(schema, batches, rows).map(|parts| (Tag::Table, parts)),
     }

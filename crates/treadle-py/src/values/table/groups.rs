@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use pyo3::types::PyList;
+use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
-use super::exported::{Exported, schema_of, store};
+use super::exported::{Exported, schema_of, store_packed_below};
 use super::ffi::ArrowArray;
 use super::packed::read::{self as packed, Batch};
 use super::read::{self, cut_short};
@@ -23,12 +24,17 @@ const LEAST_JOINED: usize = 8;
 const MERGED_BYTES: usize = 128 << 20;
 
 /// Encodes the rows between each two bounds as a table of its own. Returns `None` if the batch lacks those rows.
-pub fn cut(schema: &Schema, batch: ArrowArray, bounds: &[usize]) -> Option<Vec<Tagged>> {
+///
+/// With `packs_large`, a large table takes less room, and is not read in place.
+pub fn cut(schema: &Schema, batch: ArrowArray, bounds: &[usize], packs_large: bool) -> Option<Vec<Tagged>> {
     if !bounds.is_sorted() || *bounds.last()? > batch.length as usize {
         return None;
     }
-    let batches = Arc::new(vec![batch]);
-    bounds.windows(2).map(|pair| store(schema, &batches, std::slice::from_ref(&(pair[0]..pair[1])))).collect()
+    let (batches, below) = (Arc::new(vec![batch]), if packs_large { MERGED_BYTES } else { SHARE_FROM_BYTES });
+    bounds
+        .windows(2)
+        .map(|pair| store_packed_below(below, schema, &batches, std::slice::from_ref(&(pair[0]..pair[1]))))
+        .collect()
 }
 
 /// Has the library join values of one class, and cuts the result. Gives `None` for each that must be encoded alone.
@@ -46,7 +52,7 @@ pub fn encode_together(values: &[Bound<'_, PyAny>], last: &mut LastSchema) -> Py
     let Some(Exported { schema, batches }) = Exported::with_last_schema(&whole, last)? else { return Ok(None) };
     let Ok([batch]) = <[_; 1]>::try_from(batches) else { return Ok(None) };
     let bounds = Vec::from_iter(iter::once(0).chain(ends(lengths.iter().flatten().copied())));
-    let Some(mut pieces) = cut(&schema, batch, &bounds).map(Vec::into_iter) else { return Ok(None) };
+    let Some(mut pieces) = cut(&schema, batch, &bounds, false).map(Vec::into_iter) else { return Ok(None) };
     Ok(Some(lengths.iter().map(|length| length.and_then(|_| pieces.next())).collect()))
 }
 

@@ -59,7 +59,9 @@ pub fn batches_of(value: &Bound<'_, PyAny>, schema: &Schema) -> PyResult<Option<
     // `to_batches` cuts all the columns wherever one of them has a boundary, and leaves out empty batches. That would
     // repeat a dictionary or lose it, so such a table is pickled, which encodes each of its columns alone.
     let spoils_dictionary = class == Class::Table && batches.len() != 1 && schema.root.has_dictionary();
-    Ok((!spoils_dictionary).then_some(batches))
+    // A column's pickle has each dictionary once, however many chunks share it.
+    let may_repeat_dictionary = batches.len() > 1 && schema.root.is_dictionary;
+    Ok((!spoils_dictionary && !may_repeat_dictionary).then_some(batches))
 }
 
 /// Exports a record batch or an array. Returns `None` if its buffers are not in main memory.

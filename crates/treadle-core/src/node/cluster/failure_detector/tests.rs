@@ -39,7 +39,7 @@ impl Fixture {
             let node_of = |owner: OwnerId| self.moved.filter(|it| it.0 == owner).map_or(owner.home, |it| it.1);
             detector.locate_processes(now, |_| false, node_of);
             self.sending_heartbeats.iter().for_each(|&node| detector.heartbeat(now, node));
-            for (node, owners) in detector.tick(now, now, |_| false).probes {
+            for (node, owners) in detector.tick(now, now, |_| false, |_| false).probes {
                 self.probes += 1;
                 if self.replying.contains(&node) {
                     detector.probe_answered(now, node, now);
@@ -244,4 +244,31 @@ fn a_node_with_hundreds_of_peers_suspects_later_and_gives_up_no_later() {
     let until_suspect = fixture.time_until(peer, Health::Suspect);
     assert!(until_suspect > 2 * heartbeat_interval(400) && until_suspect < SUSPECT_AT_THE_LATEST);
     assert_eq!(until_suspect + fixture.time_until(peer, Health::GivenUp), GIVE_UP_AFTER);
+}
+
+/// Has node 0 rely on more peers than it would ping.
+fn tick_in_a_crowd(detector: &mut FailureDetector, now: Time) -> Due {
+    (10..100).for_each(|number| detector.rely_on(now, node(number), true));
+    detector.review_trust(now, Standing { is_cluster_large: true, neighbours_answer: true }, |_| false);
+    detector.tick(now, now, |_| false, |_| false)
+}
+
+#[test]
+fn in_a_crowd_a_prompt_answer_costs_no_probe_but_a_waiter_that_seldom_asks_is_still_told() {
+    let (mut detector, mut now) = (FailureDetector::new(node(0)), Time(0) + FORGET_AFTER);
+    tick_in_a_crowd(&mut detector, now);
+    (10..100).for_each(|number| detector.forget(node(number).into()));
+    let began = now;
+    for tick in 0..=GIVE_UP_AFTER.as_millis() / TICK.as_millis() {
+        if tick % 11 == 0 {
+            detector.watch(now, node(1).into());
+            detector.round_trip(now, node(1).into());
+            detector.watch_for_waiter(now, node(2).into());
+        }
+        assert!(tick_in_a_crowd(&mut detector, now).probes.iter().all(|&(to, _)| to == node(2)));
+        assert_eq!(detector.health(node(2).into()), health_after(now - began));
+        assert!(detector.take_heartbeat_targets().unwrap_or_default().iter().all(|&it| it == node(2)));
+        now = now + TICK;
+    }
+    assert_eq!(detector.health(node(2).into()), Health::GivenUp);
 }

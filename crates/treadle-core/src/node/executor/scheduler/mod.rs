@@ -21,6 +21,7 @@
 mod admission;
 mod bundles;
 mod claims;
+mod commit_room;
 mod extra_slots;
 mod queues;
 mod reservation;
@@ -36,6 +37,7 @@ use std::time::Duration;
 use self::admission::Admission;
 use self::bundles::Bundles;
 use self::claims::Claims;
+use self::commit_room::CommitRoom;
 use self::extra_slots::{ExtraSlotRequest, ExtraSlots};
 use self::queues::JobQueues;
 use self::reservation::Reservation;
@@ -57,10 +59,6 @@ use crate::{Map, Set};
 const REVIEW_RESERVATION_AFTER: Duration = Duration::from_millis(20);
 /// A job with very many queues has them looked at a few at a time, this far apart.
 const LOOK_FURTHER_AFTER: Duration = Duration::from_millis(1);
-/// A job's tasks wait while this much of their output, for each CPU of the node, has not been committed.
-const UNCOMMITTED_BYTES_PER_CPU: u64 = 64 << 20;
-/// A commit waits for the slowest of many nodes, so even one CPU may run a few seconds ahead, if its store is large enough.
-const LEAST_UNCOMMITTED_BYTES: u64 = 256 << 20;
 /// Brief tasks are sent to a worker in batches of about this much work, and of at most this many tasks.
 const DISPATCH_BATCH_TIME: Duration = Duration::from_millis(1);
 const DISPATCH_BATCH_TASKS: usize = 128;
@@ -85,6 +83,7 @@ pub(super) struct Scheduler {
     /// The slot that each worker holds, with the worker's job.
     grants: Map<OwnerId, (JobId, SlotGrant)>,
     admission: Admission,
+    commit_room: CommitRoom,
     solo_retries: SoloRetries,
     /// Something has changed since the last round that may let a task start.
     is_dirty: bool,
@@ -125,6 +124,7 @@ impl Scheduler {
             claims: Claims::default(),
             expendable: Vec::new(),
             admission: Admission::default(),
+            commit_room: CommitRoom::default(),
             solo_retries: SoloRetries::default(),
             is_dirty: false,
             review_at: None,
@@ -187,7 +187,7 @@ impl Scheduler {
 
     /// The queued tasks of the jobs that get no slot until more of their results have been committed.
     pub fn tasks_behind_commits(&self, ctx: &Context) -> impl Iterator<Item = AttemptId> {
-        self.jobs.values().filter(|job| has_too_much_uncommitted(ctx, job)).flat_map(JobQueues::tasks)
+        self.jobs.values().filter(|job| self.has_too_much_uncommitted(ctx, job)).flat_map(JobQueues::tasks)
     }
 
     pub fn queued_count(&self, job: JobId) -> usize {
@@ -231,6 +231,19 @@ impl Scheduler {
 
     pub fn note_run_time(&mut self, task: &Task, took: Duration) {
         self.jobs.get_mut(&task.job).into_iter().for_each(|job| job.note_run_time(task, took));
+    }
+
+    fn has_too_much_uncommitted(&self, ctx: &Context, job: &JobQueues) -> bool {
+        self.commit_room.holds_back(ctx, &self.jobs, job)
+    }
+
+    /// Whether every CPU has a task, and there is room for their results.
+    pub fn is_busy_making(&self, ctx: &Context) -> bool {
+        !self.slots.has_idle_cpu() && !self.commit_room.is_filling(ctx, &self.jobs)
+    }
+
+    pub fn set_outboxes_behind(&mut self, is_behind: bool) {
+        self.is_dirty |= mem::replace(&mut self.commit_room.is_behind, is_behind) != is_behind;
     }
 
     pub fn count_uncommitted(&mut self, job: JobId, change: i64) {
@@ -330,7 +343,7 @@ impl Scheduler {
         do_only_tasks_end: bool,
     ) -> Option<Reservation<'t>> {
         let jobs = self.shares.in_turn().map(|(id, turn)| (&self.jobs[&id], turn));
-        let jobs = jobs.filter(|(job, _)| !has_too_much_uncommitted(ctx, job));
+        let jobs = jobs.filter(|(job, _)| !self.has_too_much_uncommitted(ctx, job));
         let heads = jobs.flat_map(|(job, turn)| job.heads().map(move |attempt_id| (turn, &tasks[attempt_id])));
         let lasting_age = if do_only_tasks_end { Duration::ZERO } else { reservation::AGE_OF_A_LASTING_ACTOR };
         let grants = self.grants_with_whether_of_lasting_actors(ctx.now(), workers, lasting_age);
@@ -371,7 +384,7 @@ impl Scheduler {
     ) -> Option<Obstacle> {
         let task = &tasks[attempt_id];
         let job = &self.jobs[&task.job];
-        if has_too_much_uncommitted(ctx, job) {
+        if self.has_too_much_uncommitted(ctx, job) {
             return Some(Obstacle::Commits);
         }
         // The job's extra slots count too, so a free regular slot does not show that the job is within the node's CPUs.
@@ -474,7 +487,7 @@ impl Scheduler {
         self.jobs.get(&job).is_none_or(|job| {
             self.slots_for(resources).fits(resources)
                 && job.queue(resources).is_none()
-                && !has_too_much_uncommitted(ctx, job)
+                && !self.has_too_much_uncommitted(ctx, job)
         })
     }
 
@@ -496,7 +509,7 @@ impl Scheduler {
         let (worker, job) = (workers.get(worker)?, &self.jobs[&job]);
         // A slot must come free if a group waits for it, or if its bundle is gone.
         let is_wanted = grant.bundle().is_none() && (!self.claims.is_empty() || grant.resources().bundle.is_some());
-        if is_wanted || worker.is_retiring() || job.queue_count() != 1 || has_too_much_uncommitted(ctx, job) {
+        if is_wanted || worker.is_retiring() || job.queue_count() != 1 || self.has_too_much_uncommitted(ctx, job) {
             return None;
         }
         let (&running, &next) = (worker.sent.iter().next()?, job.queue(grant.resources())?.values().next()?);
@@ -715,12 +728,4 @@ impl Scheduler {
 
 fn bring_forward(review_at: &mut Option<Time>, to: Time) {
     *review_at = Some(review_at.map_or(to, |at| at.min(to)));
-}
-
-fn has_too_much_uncommitted(ctx: &Context, job: &JobQueues) -> bool {
-    let cpus = (ctx.member().resources.cpu / UNIT).max(1);
-    // Spilling does not free a result until its commit has ended, so a machine that is short of memory can afford few.
-    let divisor = if ctx.memory.shortfall() > 0 { 8 } else { 1 };
-    let (store, least) = (ctx.member().store_bytes, LEAST_UNCOMMITTED_BYTES.min(ctx.member().store_bytes / 6));
-    job.uncommitted_bytes() > (UNCOMMITTED_BYTES_PER_CPU * cpus).clamp(least, store / 2) / divisor
 }

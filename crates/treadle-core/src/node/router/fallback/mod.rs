@@ -178,6 +178,11 @@ impl FallbackPaths {
         self.heard_at.insert(link, now);
     }
 
+    /// Whether a frame has come over the direct link from the node within about `WATCH_FOR`.
+    pub fn has_heard(&self, link: NodeId) -> bool {
+        self.heard_at.contains_key(&link)
+    }
+
     /// Passes a frame on, or answers it, or returns what it carries for this node.
     pub fn receive(&mut self, now: Time, frame: SourceRouted, view: &impl NetworkView) -> Option<Arrival> {
         let place = frame.path.iter().position(|&node| node == self.me).filter(|&place| place > 0)?;

@@ -5,10 +5,12 @@
 //!
 //! 1. Three 32-bit words: the length of its dictionaries, that of its arrays, and the size of those arrays once unpacked.
 //! 2. Its dictionaries, and then its arrays, both in depth-first order. An array is its counts of rows and of nulls, its
-//!    bitmap if it has nulls, and its values. Offsets and views are stored as lengths, and numbers as [`numbers`] says.
+//!    bitmap if it has nulls, and its values. The offsets of lists are stored as lengths, numbers as [`numbers`] says, and
+//!    strings as [`strings`] does.
 
 mod numbers;
 pub mod read;
+mod strings;
 pub mod write;
 
 const BATCH_HEAD_BYTES: usize = 12;

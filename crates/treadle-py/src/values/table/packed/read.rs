@@ -4,7 +4,7 @@ use std::{ptr, slice};
 
 use smallvec::SmallVec;
 
-use super::{BATCH_HEAD_BYTES, numbers};
+use super::{BATCH_HEAD_BYTES, numbers, strings};
 use crate::values::table::buffers::{INLINE_STRING_BYTES, VIEW_BYTES, number};
 use crate::values::table::ffi::{ArrowArray, Buffers};
 use crate::values::table::read::empty_buffers;
@@ -113,12 +113,8 @@ impl<'a> Unpacker<'a> {
             Layout::Null | Layout::Struct | Layout::FixedList { .. } => {}
             Layout::Bits => memory.push(self.bits(rows, |_| true)?),
             Layout::Fixed { width } => memory.push(self.numbers(rows, width)?),
-            Layout::List { offset_width } => memory.push(self.offsets(rows, offset_width)?),
-            Layout::Binary { offset_width } => {
-                let mut offsets = self.offsets(rows, offset_width)?;
-                let strings = self.strings(&offsets.bytes()[..(rows + 1) * offset_width], offset_width)?;
-                memory.extend([offsets, strings]);
-            }
+            Layout::List { offset_width } => memory.push(offsets_of(self.numbers(rows, 4)?, rows, offset_width)),
+            Layout::Binary { offset_width } => memory.extend(self.strings(rows, offset_width)?),
             Layout::BinaryView => memory.extend(self.views(rows)?),
         }
         Some(memory)
@@ -156,35 +152,29 @@ impl<'a> Unpacker<'a> {
         Some(buffer)
     }
 
-    fn offsets(&mut self, rows: usize, width: usize) -> Option<Aligned> {
-        fn add_up<const WIDTH: usize>(lengths: &[u8], offsets: &mut [u8]) {
-            let mut end = 0;
-            for (offset, &length) in offsets.as_chunks_mut::<WIDTH>().0[1..].iter_mut().zip(lengths.as_chunks().0) {
-                end += u64::from(u32::from_le_bytes(length));
-                offset.copy_from_slice(&end.to_le_bytes()[..WIDTH]);
-            }
-        }
-        let (mut offsets, mut lengths) = (Aligned::new((rows + 1) * width), self.numbers(rows, 4)?);
-        (if width == 4 { add_up::<4> } else { add_up::<8> })(&lengths.bytes()[..4 * rows], offsets.bytes());
-        Some(offsets)
-    }
-
-    /// The buffer has room for a view after its last string, so that [`Self::views`] can read that much of any string.
-    fn strings(&mut self, offsets: &[u8], width: usize) -> Option<Aligned> {
-        let offset = |row: usize| number(&offsets[row * width..][..width]);
-        let mut buffer = Aligned::new(offset(offsets.len() / width - 1) + VIEW_BYTES);
+    /// Returns the offsets and the text. That has room for a view after its end, so that [`Self::views`] can read that much
+    /// of any string.
+    fn strings(&mut self, rows: usize, width: usize) -> Option<[Aligned; 2]> {
+        let (mut lengths, mut texts) = (Aligned::new(4 * rows), SmallVec::<[_; 1]>::new());
         for (start, source) in self.with_rows() {
-            let span = offset(start)..offset(start + source.rows);
-            buffer.bytes()[span.clone()].copy_from_slice(source.rest.split_off(..span.len())?);
+            let own = start..start + source.rows;
+            texts.push((strings::unpack(&mut source.rest, &mut lengths.bytes().as_chunks_mut().0[own.clone()])?, own));
         }
-        Some(buffer)
+        let mut offsets = offsets_of(lengths, rows, width);
+        let ends = offsets.bytes();
+        let offset = |row: usize| number(&ends[row * width..][..width]);
+        let mut buffer = Aligned::new(offset(rows) + VIEW_BYTES.max(strings::SHORT));
+        for (text, own) in texts {
+            text.copy_to(offset(own.end) - offset(own.start), &mut buffer.bytes()[offset(own.start)..])?;
+        }
+        Some([offsets, buffer])
     }
 
     /// Returns the views, their one data buffer, and its size.
     fn views(&mut self, rows: usize) -> Option<[Aligned; 3]> {
-        let mut offsets = self.offsets(rows, 4)?;
+        let [mut offsets, mut strings] = self.strings(rows, 4)?;
         let offsets = &offsets.bytes()[..4 * (rows + 1)];
-        let (mut strings, mut views) = (self.strings(offsets, 4)?, Aligned::new(rows * VIEW_BYTES));
+        let mut views = Aligned::new(rows * VIEW_BYTES);
         let (offsets, text) = (offsets.as_chunks::<4>().0, strings.bytes());
         for (view, (start, end)) in views.0.iter_mut().zip(offsets.iter().zip(&offsets[1..])) {
             let (start, length) = (number(start), number(end) - number(start));
@@ -195,4 +185,17 @@ impl<'a> Unpacker<'a> {
         }
         Some([views, strings, Aligned(vec![(number(&offsets[rows]) as u128).to_le()])])
     }
+}
+
+fn offsets_of(mut lengths: Aligned, rows: usize, width: usize) -> Aligned {
+    fn add_up<const WIDTH: usize>(lengths: &[u8], offsets: &mut [u8]) {
+        let mut end = 0;
+        for (offset, &length) in offsets.as_chunks_mut::<WIDTH>().0[1..].iter_mut().zip(lengths.as_chunks().0) {
+            end += u64::from(u32::from_le_bytes(length));
+            offset.copy_from_slice(&end.to_le_bytes()[..WIDTH]);
+        }
+    }
+    let mut offsets = Aligned::new((rows + 1) * width);
+    (if width == 4 { add_up::<4> } else { add_up::<8> })(&lengths.bytes()[..4 * rows], offsets.bytes());
+    offsets
 }

@@ -3,25 +3,24 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use treadle_core::protocol::wire::SHARE_FROM_BYTES;
-
-use super::{BATCH_HEAD_BYTES, numbers};
+use super::{BATCH_HEAD_BYTES, numbers, strings};
 use crate::values::table::buffers::{Views, bits_of, bytes_of, null_slots, number, validity_of};
 use crate::values::table::ffi::ArrowArray;
 use crate::values::table::schema::{Field, Layout, Schema};
 
-/// Packs these rows of each batch. Returns `None` if they are enough to be read in place, or if an array is malformed.
-pub fn table(schema: &Schema, batches: &[ArrowArray], rows: &[Range<usize>]) -> Option<Vec<u8>> {
-    thread_local!(static SCRATCH: Cell<Vec<u8>> = Cell::default());
+/// Packs these rows of each batch. Returns `None` if they take `most_bytes` or more, or if an array is malformed.
+pub fn table(schema: &Schema, batches: &[ArrowArray], rows: &[Range<usize>], most_bytes: usize) -> Option<Vec<u8>> {
+    thread_local!(static SCRATCH: Cell<(Vec<u8>, Vec<u8>)> = Cell::default());
     let least_bytes = schema.stored.len() + schema.root.least_bytes(rows.iter().map(Range::len).sum());
-    if least_bytes >= SHARE_FROM_BYTES {
+    if least_bytes >= most_bytes {
         return None;
     }
     // What the codec saves is usually room enough for the strings.
     let out = Vec::with_capacity(least_bytes + 16 * schema.root.dependents.len() + 32);
-    let mut packer = Packer { out, scratch: SCRATCH.take(), unpacked_bytes: schema.stored.len() };
+    let (scratch, text) = SCRATCH.take();
+    let mut packer = Packer { out, scratch, text, unpacked_bytes: schema.stored.len(), most_bytes };
     let packed = packer.table(schema, batches, rows);
-    SCRATCH.set(packer.scratch);
+    SCRATCH.set((packer.scratch, packer.text));
     packed.map(|()| packer.out)
 }
 
@@ -29,8 +28,11 @@ struct Packer {
     out: Vec<u8>,
     /// Lengths, or values with zeros under their nulls, on their way to `out`.
     scratch: Vec<u8>,
+    /// The strings of views, end to end.
+    text: Vec<u8>,
     /// What the arrays so far will take once they are unpacked.
     unpacked_bytes: usize,
+    most_bytes: usize,
 }
 
 impl Packer {
@@ -58,7 +60,7 @@ impl Packer {
     /// Bytes are counted before they are packed, so that little is spent on a table that turns out to be large.
     fn count(&mut self, unpacked_bytes: usize) -> Option<()> {
         self.unpacked_bytes += unpacked_bytes;
-        (self.unpacked_bytes < SHARE_FROM_BYTES).then_some(())
+        (self.unpacked_bytes < self.most_bytes).then_some(())
     }
 
     /// Two dictionary arrays are equal only if their whole dictionaries are, so unused entries stay.
@@ -109,11 +111,12 @@ impl Packer {
             Layout::Binary { offset_width } => {
                 let data = self.lengths(array, &rows, offset_width)?;
                 self.count(data.len())?;
-                self.out.extend_from_slice(bytes_of(array, 2, data)?);
+                strings::pack(self.scratch.as_chunks().0, bytes_of(array, 2, data)?, &mut self.out);
             }
             Layout::BinaryView => self.views(&Views::of(array, &rows, validity)?)?,
             Layout::List { offset_width } => {
                 let items = self.lengths(array, &rows, offset_width)?;
+                numbers::pack(&self.scratch, 4, &mut self.out);
                 return self.count(field.dependents.first()?.least_bytes(items.len())).map(|()| items);
             }
             Layout::FixedList { size } => return Some(rows.start * size..rows.end * size),
@@ -128,7 +131,7 @@ impl Packer {
         numbers::pack(&self.scratch, width, &mut self.out);
     }
 
-    /// Packs the differences of the rows' offsets. Returns the range that they span, which the caller must count.
+    /// Leaves the differences of the rows' offsets in `scratch`. Returns the range that they span, which the caller must count.
     fn lengths(&mut self, array: &ArrowArray, rows: &Range<usize>, width: usize) -> Option<Range<usize>> {
         fn subtract<const WIDTH: usize>(offsets: &[u8], lengths: &mut [u8]) {
             let offsets = offsets.as_chunks::<WIDTH>().0;
@@ -139,7 +142,6 @@ impl Packer {
         let offsets = bytes_of(array, 1, rows.start * width..(rows.end + 1) * width)?;
         self.scratch.resize(4 * rows.len(), 0);
         (if width == 4 { subtract::<4> } else { subtract::<8> })(offsets, &mut self.scratch);
-        numbers::pack(&self.scratch, 4, &mut self.out);
         Some(number(&offsets[..width])..number(&offsets[offsets.len() - width..]))
     }
 
@@ -151,10 +153,11 @@ impl Packer {
             total += views.length(row);
         }
         self.count(total)?;
-        numbers::pack(&self.scratch, 4, &mut self.out);
+        self.text.clear();
         for row in 0..views.views.len() {
-            self.out.extend_from_slice(views.string(row)?);
+            self.text.extend_from_slice(views.string(row)?);
         }
+        strings::pack(self.scratch.as_chunks().0, &self.text, &mut self.out);
         Some(())
     }
 }
