@@ -1,5 +1,7 @@
 # Jobs keep their homes, and far larger jobs yield
 
+> [large-stages.md](large-stages.md) later made homes lists of nodes, and gave the largest stages a layout of their own.
+
 ## The problem
 
 [Node sets](node-sets.md) were laid end to end, so all of them shifted whenever a job came or went. They lost on mixed traffic, and a

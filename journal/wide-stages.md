@@ -1,5 +1,7 @@
 # A stage keeps to few links
 
+> [large-stages.md](large-stages.md) later gave large stages homes of up to 240 nodes, in proportion to their sizes.
+
 ## The problem
 
 [Stage maps](stage-maps.md) sent large stripes straight to every node, which halved the quarter night on 100 machines. On 400 the heavy night collapsed:

@@ -180,7 +180,7 @@ impl Owner {
             NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}
             NodeSet(set) => placement.on_node_set(ctx, set),
             Room(bytes) => placement.on_room(node, bytes),
-            StageResult { shape, late } => placement.on_result_shape(ctx, objects, &shape, &late),
+            StageResult { shape, late } => placement.on_result_shape(ctx, objects, node, &shape, &late),
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
             Membership(states) => self.on_membership(node, states),
 

@@ -1,28 +1,22 @@
 //! The ring in which jobs' shares of the cluster are laid end to end. Nodes and owners compute it from the membership.
 
-use serde::{Deserialize, Serialize};
-
+use crate::Set;
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Member, MemberState, MemberStatus};
 
 /// More links than this cost a node more than a second hop does (journal/wide-stages.md).
 pub const MOST_SINKS: usize = 128;
+/// A large stage fills its links better, and gains from one hop up to this many (journal/large-stages.md).
+pub const MOST_SINKS_IF_LARGE: usize = 240;
 
-/// Consecutive nodes of the ring. It may wrap round the ring's end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stretch {
-    pub start: usize,
-    pub len: usize,
-}
-
-impl Stretch {
-    pub fn positions(self, ring_len: usize) -> impl Iterator<Item = usize> + Clone {
-        (0..self.len.min(ring_len)).map(move |nth| (self.start % ring_len + nth) % ring_len)
+/// Cuts a list of positions to this length, or adds those that follow its first round the ring.
+pub fn widen(mut positions: Vec<usize>, len: usize, ring_len: usize) -> Vec<usize> {
+    if positions.len() < len {
+        let (start, listed) = (positions.first().copied().unwrap_or(0), Set::from_iter(positions.iter().copied()));
+        positions.extend((start..ring_len).chain(0..start).filter(|position| !listed.contains(position)));
     }
-
-    pub fn of<T>(self, ring: &[T]) -> impl Iterator<Item = &T> {
-        self.positions(ring.len()).map(|position| &ring[position])
-    }
+    positions.truncate(len);
+    positions
 }
 
 /// Returns the nodes that can run tasks. The nodes of each zone and of each machine are evenly spaced, so that any

@@ -529,6 +529,10 @@ pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
 pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);
 /// After a stage's first result, its owner waits this long for a few more before it maps the stage.
 pub const WAIT_FOR_MORE_SHAPES: Duration = Duration::from_millis(100);
+/// A stage's home is taken to be final when no other job has made it move for this long.
+pub const HOME_SETTLES_IN: Duration = Duration::from_secs(1);
+/// A stage that has not grown for this long has all its tasks.
+pub const LONGEST_PAUSE_IN_A_STAGE: Duration = Duration::from_secs(2);
 /// The longest that a node holds a result back for its stage to be mapped.
 pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
 const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));

@@ -229,6 +229,15 @@ mod tests {
     }
 
     #[test]
+    fn large_stages_end_together_after_the_small_ones_and_make_one_hop() {
+        let jobs = [job(1000, 80 << 10), job(1000, 40 << 10), job(400, 16 << 10), job(400, 16 << 10)];
+        let report = run(&jobs, &[8.0; 16], None, &[]);
+        let [larger, large, small, _] = report.jobs_s[..] else { panic!("there are four jobs") };
+        assert!(5.0 * small < large && larger.max(large) < 1.25 * larger.min(large), "{report:?}");
+        assert!(report.bytes_sent_over_data < 1.1, "{report:?}");
+    }
+
+    #[test]
     fn a_machine_that_slows_down_late_in_a_stage_neither_keeps_its_readers_nor_serves_them() {
         let seconds = |slow: &[_]| run(&[job(1000, 4 << 10)], &[1.0; 10], None, slow).last_end_s;
         let healthy = seconds(&[]);

@@ -2,8 +2,9 @@
 //! needed.
 //!
 //! The replicator sends small stripes along a row, and the router relays through the nodes where rows and columns meet.
-//! Both use the same grid, so they share their links.
+//! Both use the same grid, so they share their links, unless the stripes' columns can be whole machines.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,31 +60,42 @@ pub(crate) struct Grid {
     nodes: Vec<NodeId>,
     rows: usize,
     my_place: usize,
+    /// The columns that stripes go to, as places in `nodes`.
+    columns: Vec<Range<usize>>,
 }
 
 impl Grid {
     fn new(me: NodeId, mut nodes: Vec<NodeId>, one_row_up_to: usize) -> Self {
         nodes.sort_unstable();
         let rows = if nodes.len() <= one_row_up_to { 1 } else { nodes.len().isqrt() };
-        Self { my_place: nodes.partition_point(|&node| node < me), nodes, rows }
+        let even = || (0..nodes.len()).step_by(rows).map(|start| start..nodes.len().min(start + rows)).collect();
+        let columns = (rows > 1).then(|| machines_as_columns(&nodes, one_row_up_to)).flatten().unwrap_or_else(even);
+        Self { my_place: nodes.partition_point(|&node| node < me), nodes, rows, columns }
+    }
+
+    /// Returns the number of the column that has this place, and the place's row. Not every node is in a column.
+    fn column_and_row(&self, place: usize) -> (usize, Option<usize>) {
+        let column = self.columns.partition_point(|column| column.end <= place);
+        (column, self.columns.get(column).and_then(|column| place.checked_sub(column.start)))
     }
 
     /// Returns this node's row, in which each unusable node is replaced by another node of its column.
     pub fn row(&self, is_usable: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        let pick = |column: &[NodeId]| {
-            let ours = column[self.my_place % self.rows % column.len()];
+        let row = self.column_and_row(self.my_place).1.unwrap_or(self.my_place);
+        let pick = |column: &Range<usize>| {
+            let ours = self.nodes[column.start + row % column.len()];
             if is_usable(ours) { Some(ours) } else { self.fallback_in_column(ours, &is_usable) }
         };
-        self.nodes.chunks(self.rows).filter_map(pick).collect()
+        self.columns.iter().filter_map(pick).collect()
     }
 
     /// Returns a usable node in the same column as `node`, because the readers of that column's stripe already have
     /// links to it. The nodes of one row each choose a different fallback.
     pub fn fallback_in_column(&self, node: NodeId, is_usable: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let place = self.nodes.binary_search(&node).ok()?;
-        let column = self.nodes.chunks(self.rows).nth(place / self.rows)?;
+        let (column, row) = self.column_and_row(self.nodes.binary_search(&node).ok()?);
+        let column = &self.nodes[row.map(|_| self.columns[column].clone())?];
         let able: Vec<NodeId> = column.iter().copied().filter(|&other| is_usable(other)).collect();
-        Some(able[(self.my_place / self.rows).checked_rem(able.len())?])
+        Some(able[self.column_and_row(self.my_place).0.checked_rem(able.len())?])
     }
 
     /// Returns the nodes where this node's row meets the column of `node`, and where that node's row meets this node's
@@ -100,6 +112,20 @@ impl Grid {
         places.rotate_left((row(low) + column(low) + row(high) + column(high)) % 2);
         places.into_iter().filter_map(|place| self.nodes.get(place).copied()).collect()
     }
+}
+
+/// If each machine is a column, a stripe's second hop stays within one, and so each byte crosses the network once. That takes a
+/// few machines with about as many nodes each. An odd machine with far fewer is left out.
+fn machines_as_columns(nodes: &[NodeId], one_row_up_to: usize) -> Option<Vec<Range<usize>>> {
+    let mut machines = Vec::<Range<usize>>::new();
+    for machine in nodes.chunk_by(|one, next| one.machine() == next.machine()) {
+        let start = machines.last().map_or(0, |last| last.end);
+        machines.push(start..start + machine.len());
+    }
+    let most = machines.iter().map(Range::len).max()?;
+    machines.retain(|machine| 4 * machine.len() >= 3 * most);
+    let has_most_nodes = 8 * machines.iter().map(Range::len).sum::<usize>() >= 7 * nodes.len();
+    (has_most_nodes && most > 1 && most.max(machines.len()) <= one_row_up_to).then_some(machines)
 }
 
 /// A few relays. As a path, it lists the nodes between the two ends in order, so a direct link has none.
@@ -123,6 +149,17 @@ mod tests {
             let column = |stripe: usize| rows.iter().map(|row| row[stripe]).collect::<Set<_>>().len();
             assert!((0..rows[0].len()).all(|stripe| column(stripe) <= nodes.len().isqrt()));
             assert_eq!((0..rows[0].len()).map(column).sum::<usize>(), nodes.len());
+        }
+    }
+
+    #[test]
+    fn with_several_nodes_on_each_machine_a_stripe_lands_on_one_machine_and_is_spread_over_its_nodes() {
+        let ids = |machine, count| (0..count).map(move |nth| NodeId::new(machine, nth));
+        let nodes = Vec::from_iter(ids(0, 1).chain((1..=12).flat_map(|machine| ids(machine, 8))));
+        let rows = Vec::from_iter(nodes.iter().map(|&me| Grid::new(me, nodes.clone(), ONE_ROW_UP_TO).row(|_| true)));
+        assert!(rows.iter().all(|row| row.len() == 12));
+        for (stripe, machine) in (1..=12).enumerate() {
+            assert_eq!(Set::from_iter(rows.iter().map(|row| row[stripe])), Set::from_iter(ids(machine, 8)));
         }
     }
 

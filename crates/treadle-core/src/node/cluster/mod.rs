@@ -330,7 +330,8 @@ impl Cluster {
                     self.publish_own_state(ctx, status, state.incarnation + 1);
                 }
             }
-            GossipUpdate::Demand(demand) => {
+            GossipUpdate::Demand(ref demand) => {
+                let demand = demand.clone();
                 let had_demand = membership.demand_of(demand.owner).is_some_and(|known| known.cpu > 0);
                 if membership.merge(ctx.now(), update, from) {
                     self.events.push_back(ClusterEvent::DemandChanged { demand, had_demand });

@@ -1,25 +1,23 @@
 //! Divides the nodes among the jobs. The division is a pure function of the list of nodes and the list of requests,
 //! whatever their order, so all nodes that have the same lists compute the same division.
 //!
-//! Each job has a *home*, which is the stretch of the ring that takes its stages' stripes. Jobs that start together lay their
-//! homes end to end. A home that is settled stays where it is, because moving data is dear, and later jobs take the stretches
-//! that have least to do. Then each job takes its quota of nodes for its tasks, from its own home as far as it can. So a job
-//! keeps its workers and its links while others come and go, and no other job's tasks hold up the nodes that it waits for.
+//! Each job takes its quota of nodes for its tasks, from its own home (`homes`) as far as it can. So a job keeps its workers
+//! and its links while others come and go, and no other job's tasks hold up the nodes that it waits for.
 
-use super::quotas::{FAR_LARGER, Request, nodes_wanted, quotas};
-use crate::Map;
+use super::homes::{Home, choose_homes, nodes_to_store};
+use super::quotas::{FAR_LARGER, LEAST_NODES, Request, YIELDS_BY, nodes_wanted, quotas};
+use crate::Set;
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
-use crate::protocol::ring::{MOST_SINKS, Stretch};
+use crate::protocol::ring::{MOST_SINKS, widen};
 
-/// A job leaves its place in the ring only for nodes that take this much less, in what one node's tasks make.
-const WORTH_MOVING_FOR: f64 = 0.25;
+const YIELDING_MAKERS_ONE_IN: usize = 8;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Share {
     /// The job's nodes, in ascending order.
     pub nodes: Vec<NodeId>,
-    pub home: Stretch,
+    pub home: Vec<NodeId>,
     pub spared: Vec<NodeId>,
     /// The job asked for more than it is given, so its share depends on how many other jobs there are.
     pub is_capped: bool,
@@ -29,29 +27,35 @@ pub(super) struct Share {
 pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Option<Share> {
     // A job that only reads lends its nodes to the others, unless they include one that should let it go first.
     let largest = requests.iter().filter(|it| !it.data.is_reading).filter_map(|it| it.data.stage_bytes).max();
-    let goes_first = |it: &Request| it.data.stage_bytes.zip(largest).is_some_and(|(its, most)| its < most / FAR_LARGER);
+    let is_far_smaller =
+        |it: &Request| it.data.stage_bytes.zip(largest).is_some_and(|(its, most)| its < most / FAR_LARGER);
+    let goes_first = |it: &Request| !it.data.is_large() && is_far_smaller(it);
     let mut rivals =
         Vec::from_iter(requests.iter().filter(|it| it.job == job || !it.data.is_reading || goes_first(it)));
-    rivals.sort_unstable_by_key(|request| request.job);
+    rivals.sort_unstable_by_key(|request| request.place_in_line());
     let (own, quotas) = (rivals.iter().position(|request| request.job == job)?, quotas(ring, &rivals)?);
     let homes = choose_homes(ring, &rivals);
     let mut positions = deal_nodes(ring.len(), &rivals, &homes, &quotas).swap_remove(own);
-    let widest = rivals.iter().zip(&homes).filter(|(it, home)| it.data.has_stage && home.len > MOST_SINKS);
+    let widest = rivals
+        .iter()
+        .zip(&homes)
+        .filter(|(it, home)| it.data.has_stage && home.len() > MOST_SINKS && !is_far_smaller(it));
     let spared = Vec::from_iter(widest.map(|(it, _)| it.job.driver.home));
     positions.retain(|&position| !spared.contains(&ring[position].id));
 
-    let (least, mut others) =
-        (nodes_for_stored_bytes(rivals[own], ring, requests), whole_ring_from(homes[own], ring.len()));
+    let least = nodes_for_stored_bytes(rivals[own], ring, requests);
+    let mut others = widen(homes[own].clone(), ring.len(), ring.len()).into_iter();
     while (positions.len() < least || is_in_one_failure_domain(positions.iter().copied(), ring))
         && let Some(other) = others.find(|other| !positions.contains(other))
     {
         positions.push(other);
     }
-    let mut home = homes[own];
-    while is_in_one_failure_domain(home.positions(ring.len()), ring) {
-        home.len += 1;
+    let mut home = homes[own].clone();
+    while is_in_one_failure_domain(home.iter().copied(), ring) {
+        home = widen(home.clone(), home.len() + 1, ring.len());
     }
-    let mut nodes: Vec<NodeId> = positions.into_iter().map(|position| ring[position].id).collect();
+    let [mut nodes, home] =
+        [positions, home].map(|it| Vec::from_iter(it.into_iter().map(|position| ring[position].id)));
     nodes.sort_unstable();
     Some(Share { nodes, home, spared, is_capped: nodes_wanted(ring, &rivals)[own] > quotas[own] })
 }
@@ -67,75 +71,13 @@ fn is_in_one_failure_domain(positions: impl Iterator<Item = usize> + Clone, ring
     })
 }
 
-fn whole_ring_from(home: Stretch, ring_len: usize) -> impl Iterator<Item = usize> {
-    Stretch { len: ring_len, ..home }.positions(ring_len)
-}
-
-/// A job's home is chosen as if the far smaller jobs had ended, since it will outlast them. Jobs with no stage come and go
-/// within seconds, so they never move a stage's home, and only those that were there first make it narrower.
-fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Stretch> {
-    let mut layouts = Map::<(bool, usize), Vec<Stretch>>::default();
-    let home = |own: &&Request| {
-        let lasts = |it: &&Request| {
-            it.data.stage_bytes.zip(own.data.stage_bytes).is_none_or(|(its, ours)| its >= ours / FAR_LARGER)
-        };
-        let is_laid = |it: &&Request| it.data.has_stage || !own.data.has_stage;
-        let counts = |it: &&Request| lasts(it) && (is_laid(it) || it.arrived_at <= own.arrived_at);
-        let lasting = Vec::from_iter(rivals.iter().copied().filter(counts));
-        let laid = Vec::from_iter(lasting.iter().copied().filter(is_laid));
-        let place_in = |jobs: &[&Request]| jobs.partition_point(|other| other.job < own.job);
-        let layout = layouts.entry((own.data.has_stage, laid.len())).or_insert_with(|| homes_among(ring, &laid));
-        let mut home = layout[place_in(&laid)];
-        if own.data.sinks.is_none() {
-            let narrower = (lasting.len() > laid.len()).then(|| quotas(ring, &lasting)).flatten();
-            let len = narrower.map_or(home.len, |quotas| quotas[place_in(&lasting)]);
-            home.len = len.max(nodes_for_stage_bytes(own, ring, rivals));
-        }
-        home
-    };
-    rivals.iter().map(home).collect()
-}
-
-/// Lays the shares end to end, and then moves those that are not settled out of the way of those that are.
-fn homes_among(ring: &[&Member], jobs: &[&Request]) -> Vec<Stretch> {
-    let (quotas, mut end) = (quotas(ring, jobs).unwrap_or_else(|| vec![ring.len(); jobs.len()]), 0);
-    let total = ring.len().max(quotas.iter().sum());
-    let home = |(job, &quota): (&&Request, &usize)| {
-        let laid = Stretch { start: end * ring.len() / total, len: quota };
-        end += quota;
-        job.data.sinks.unwrap_or(laid)
-    };
-    let (mut homes, mut loads) = (Vec::from_iter(jobs.iter().zip(&quotas).map(home)), vec![0.0; ring.len()]);
-    let add = |loads: &mut [f64], home: Stretch, makers: f64| {
-        home.positions(ring.len()).for_each(|position| loads[position] += makers / home.len as f64)
-    };
-    homes.iter().zip(&quotas).for_each(|(&home, &quota)| add(&mut loads, home, quota as f64));
-    for (job, home) in homes.iter_mut().enumerate().filter(|(job, _)| jobs[*job].data.sinks.is_none()) {
-        add(&mut loads, *home, -(quotas[job] as f64));
-        *home = least_loaded(&loads, *home);
-        add(&mut loads, *home, quotas[job] as f64);
-    }
-    homes
-}
-
-/// Returns the stretch of the same length that has the least load, unless that is hardly better.
-fn least_loaded(loads: &[f64], stretch: Stretch) -> Stretch {
-    let (mut excess, mut least, mut best) = (0.0, -WORTH_MOVING_FOR * stretch.len as f64, stretch);
-    for left in whole_ring_from(stretch, loads.len()) {
-        excess += loads[(left + stretch.len) % loads.len()] - loads[left];
-        if excess < least {
-            (least, best.start) = (excess, (left + 1) % loads.len());
-        }
-    }
-    best
-}
-
-/// Returns the positions of the nodes on which each job runs its tasks. The jobs with the narrowest homes choose first. Nodes
-/// are shared only if the quotas add up to more than the ring, or a job that keeps to its home would get under half its quota.
-fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Stretch], quotas: &[usize]) -> Vec<Vec<usize>> {
+/// Returns the positions of the nodes on which each job runs its tasks. The jobs with the narrowest homes choose first, and
+/// large stages last. On a large cluster those keep to their homes, since each further maker is a peer of every sink.
+/// Nodes are shared only if the quotas add up to more than the ring, or such a stage would get under a quarter of its own.
+fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Home], quotas: &[usize]) -> Vec<Vec<usize>> {
     let (mut sets, mut users) = (vec![Vec::new(); homes.len()], vec![0; ring_len]);
-    let mut deal = |job: usize, len: usize, up_to: usize, other_users: usize| {
-        let mut candidates = Stretch { len, ..homes[job] }.positions(ring_len);
+    let mut deal = |job: usize, from: &[usize], up_to: usize, other_users: usize| {
+        let mut candidates = from.iter().copied();
         while sets[job].len() < up_to
             && let Some(position) = candidates.find(|it| users[*it] <= other_users && !sets[job].contains(it))
         {
@@ -143,25 +85,46 @@ fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Stretch], quotas: &[u
             sets[job].push(position);
         }
     };
+    let keeps_to_home = |job: usize| jobs[job].data.is_large() && ring_len > MOST_SINKS;
+    let most = Vec::from_iter((0..jobs.len()).map(|job| most_makers(job, jobs, homes, ring_len)));
     let mut order = Vec::from_iter(0..homes.len());
-    order.sort_by_key(|&job| (!jobs[job].data.keeps_to_home, homes[job].len));
-    let (at_home, roaming) = order.split_at(order.partition_point(|&job| jobs[job].data.keeps_to_home));
-    order.iter().for_each(|&job| deal(job, homes[job].len, quotas[job], 0));
+    order.sort_by_key(|&job| (jobs[job].data.is_large(), homes[job].len()));
+    order.iter().for_each(|&job| deal(job, &homes[job], quotas[job].min(most[job]), 0));
+    let reach = |job: usize| if keeps_to_home(job) { homes[job].len() } else { ring_len };
+    let within_reach = Vec::from_iter((0..jobs.len()).map(|job| widen(homes[job].clone(), reach(job), ring_len)));
+    let least = |job: usize| most[job].min(if keeps_to_home(job) { quotas[job].div_ceil(4) } else { quotas[job] });
     for other_users in 0..=quotas.iter().sum::<usize>().div_ceil(ring_len) {
-        at_home.iter().for_each(|&job| deal(job, homes[job].len, quotas[job] / 2, other_users));
-        roaming.iter().for_each(|&job| deal(job, ring_len, quotas[job], other_users));
+        order.iter().for_each(|&job| deal(job, &within_reach[job], least(job), other_users));
     }
-    // What a job could not take at home is left over in other homes.
-    if !at_home.is_empty() {
+    // A job that can use no more nodes leaves some over in other homes.
+    if (0..jobs.len()).any(|job| jobs[job].data.most_nodes.is_some() || keeps_to_home(job)) {
         let with_stages = order.iter().filter(|&&job| jobs[job].data.has_stage);
-        with_stages.for_each(|&job| deal(job, homes[job].len, ring_len, 0));
+        with_stages.for_each(|&job| deal(job, &homes[job], most[job], 0));
     }
     sets
 }
 
-fn nodes_to_store(bytes: u64, ring: &[&Member]) -> usize {
-    let mean_store = ring.iter().map(|member| member.store_bytes).sum::<u64>() / ring.len() as u64;
-    (bytes.div_ceil(mean_store.max(1)) as usize).min(ring.len())
+/// Every maker of a large stage slows all of its sinks. So until it has settled, it leaves idle nodes idle while its user's
+/// far smaller stages are at work on much of its home.
+fn most_makers(job: usize, jobs: &[&Request], homes: &[Home], ring_len: usize) -> usize {
+    let (own, home) = (jobs[job], &homes[job]);
+    if !own.data.is_large() || own.data.is_settled {
+        return ring_len;
+    }
+    let goes_first = |it: &Request| {
+        let is_far_smaller = it.data.stage_bytes < own.data.stage_bytes.map(|bytes| bytes / FAR_LARGER);
+        let is_as_urgent = it.claim.priority.hundredths() >= own.claim.priority.hundredths();
+        it.data.stage_bytes.is_some()
+            && !it.data.is_large()
+            && is_far_smaller
+            && it.claim.user == own.claim.user
+            && is_as_urgent
+    };
+    let at_work = Set::from_iter(jobs.iter().zip(homes).filter(|(it, _)| goes_first(it)).flat_map(|(_, its)| its));
+    let shared = home.iter().filter(|position| at_work.contains(position)).count();
+    let weights: usize = jobs.iter().map(|it| if goes_first(it) { YIELDS_BY as usize } else { 1 }).sum();
+    let while_yielding = home.len().div_ceil(YIELDING_MAKERS_ONE_IN).max(ring_len / weights).max(LEAST_NODES);
+    if 4 * shared > home.len() { while_yielding } else { ring_len }
 }
 
 /// A job whose objects would overflow its set's stores gets more nodes, if the cluster's stores are mostly empty. A stage's
@@ -172,17 +135,9 @@ fn nodes_for_stored_bytes(own: &Request, ring: &[&Member], requests: &[Request])
     if may_grow { nodes_to_store(own.data.stored_bytes, ring) } else { 0 }
 }
 
-/// A stage that would overflow its home's stores gets more nodes, up to its part of the bytes of all stages.
-fn nodes_for_stage_bytes(own: &Request, ring: &[&Member], rivals: &[&Request]) -> usize {
-    let Some(bytes) = own.data.stage_bytes else { return 0 };
-    let all: f64 = rivals.iter().filter_map(|request| request.data.stage_bytes).map(|bytes| bytes as f64).sum();
-    nodes_to_store(bytes, ring).min((ring.len() as f64 * bytes as f64 / all) as usize)
-}
-
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::Set;
     use crate::protocol::ids::OwnerId;
     use crate::protocol::member::{MemberState, MemberStatus};
     use crate::protocol::ring::ring;
@@ -202,8 +157,21 @@ pub(super) mod tests {
 
     pub fn jobs(demands: &[u64]) -> Vec<Request> {
         let job = |nth| JobId { driver: OwnerId::driver(NodeId::new(0, 0), nth) };
-        let (claim, data, arrived_at) = Default::default();
-        (0..).zip(demands).map(|(nth, &cpu)| Request { job: job(nth), claim, cpu, data, arrived_at }).collect()
+        let (claim, arrived_at) = Default::default();
+        let request = |(nth, &cpu)| Request { job: job(nth), claim, cpu, data: Default::default(), arrived_at };
+        (0..).zip(demands).map(request).collect()
+    }
+
+    fn ids(machines: std::ops::Range<u32>) -> Vec<NodeId> {
+        machines.map(|machine| NodeId::new(machine, 0)).collect()
+    }
+
+    fn sorted(nodes: &[NodeId]) -> Vec<NodeId> {
+        Vec::from_iter(std::collections::BTreeSet::from_iter(nodes.iter().copied()))
+    }
+
+    fn settle(request: &mut Request, sinks: Vec<NodeId>) {
+        (request.data.sinks, request.data.is_settled) = (sinks.into(), true);
     }
 
     fn shares(nodes: Vec<MemberState>, requests: Vec<Request>) -> Vec<Share> {
@@ -244,7 +212,7 @@ pub(super) mod tests {
             request.data.stage_bytes = Some(STORE / 2 * [1000, 131, 8][usize::from(nth > 0) + usize::from(nth > 8)]);
         }
         let shares = shares(cluster(400, 1), requests);
-        assert_eq!([0, 1, 39].map(|job| shares[job].home.len), [400, 48, 13]);
+        assert_eq!([0, 1, 39].map(|job| shares[job].home.len()), [400, 48, 13]);
     }
 
     #[test]
@@ -260,11 +228,25 @@ pub(super) mod tests {
     #[test]
     fn a_job_keeps_its_settled_home_and_a_newcomer_takes_the_nodes_that_have_least_to_do() {
         let (nodes, mut requests) = (cluster(90, 1), jobs(&[2000; 3]));
-        requests[0].data.sinks = Some(Stretch { start: 60, len: 30 });
-        requests[1].data.sinks = Some(Stretch { start: 0, len: 30 });
-        let shares = shares(nodes.clone(), requests);
-        assert_eq!([0, 1, 2].map(|job| shares[job].home.start), [60, 0, 30]);
-        assert!(shares.iter().all(|it| it.home.of(&nodes).map(|state| state.member.id).eq(it.nodes.iter().copied())));
+        settle(&mut requests[0], ids(60..90));
+        settle(&mut requests[1], ids(0..30));
+        let shares = shares(nodes, requests);
+        assert_eq!([0, 1, 2].map(|job| sorted(&shares[job].home)), [60..90, 0..30, 30..60].map(ids));
+        assert!(shares.iter().all(|it| sorted(&it.home) == it.nodes));
+    }
+
+    #[test]
+    fn jobs_that_have_only_begun_keep_their_own_nodes_but_for_those_that_a_newcomer_needs() {
+        let (nodes, mut requests) = (cluster(12, 10), jobs(&[2000; 11]));
+        requests.iter_mut().for_each(|request| request.data.has_stage = true);
+        let newcomer = requests.remove(4);
+        let before = shares(nodes.clone(), requests.clone());
+        requests.iter_mut().zip(&before).for_each(|(it, share)| it.data.sinks = share.home.clone().into());
+        requests.push(newcomer);
+        let mut after = shares(nodes, requests);
+        assert_eq!(Set::from_iter(after.iter().flat_map(|it| &it.home)).len(), 120);
+        assert!(Set::from_iter(after.remove(4).home.iter().map(|node| node.machine())).len() > 4);
+        assert!(before.iter().zip(after).all(|(old, new)| old.home.starts_with(&new.home) && new.home.len() >= 10));
     }
 
     #[test]
@@ -280,23 +262,86 @@ pub(super) mod tests {
     fn jobs_with_no_stage_move_no_home_and_only_earlier_ones_narrow_it() {
         let mut requests = jobs(&[2000; 5]);
         [1, 4].into_iter().for_each(|job| requests[job].data.has_stage = true);
-        let homes = |requests: &[Request]| [1, 4].map(|job| shares(cluster(100, 1), requests.to_vec())[job].home);
-        assert_eq!(homes(&requests), [0, 50].map(|start| Stretch { start, len: 20 }));
+        let homes =
+            |requests: &[Request]| [1, 4].map(|job| sorted(&shares(cluster(100, 1), requests.to_vec())[job].home));
+        let narrow = homes(&requests);
+        assert!(narrow.iter().all(|home| home.len() == 20));
         [0, 2, 3].into_iter().for_each(|job| requests[job].arrived_at.0 += 1);
-        assert_eq!(homes(&requests), [0, 50].map(|start| Stretch { start, len: 50 }));
+        assert_eq!(homes(&requests), [0..50, 50..100].map(ids));
+        assert!(narrow.iter().zip(homes(&requests)).all(|(narrow, wide)| narrow.iter().all(|it| wide.contains(it))));
     }
 
     #[test]
-    fn a_job_that_keeps_to_its_home_leaves_the_rest_to_others_and_shares_it_rather_than_starve() {
+    fn a_job_that_can_use_few_nodes_leaves_the_rest_to_others() {
         let mut requests = jobs(&[2000; 3]);
         requests.iter_mut().for_each(|request| request.data.has_stage = true);
         requests[2].job.driver.home = NodeId::new(399, 0);
         for (job, len) in [(0, 20), (1, 24)] {
-            (requests[job].data.keeps_to_home, requests[job].data.sinks) = (true, Some(Stretch { start: 0, len }));
+            requests[job].data.most_nodes = Some(len as usize);
+            settle(&mut requests[job], ids(0..len));
         }
-        let (nodes, sets) = (cluster(400, 1), sets(cluster(400, 1), requests));
-        assert_eq!([0, 1].map(|job| sets[job].len()), [20, 12]);
-        assert!(sets[1].iter().all(|&node| node < nodes[24].member.id) && sets[2].len() >= 399 - 44);
+        let sets = sets(cluster(400, 1), requests);
+        assert_eq!([0, 1].map(|job| sets[job].len()), [20, 24]);
+        assert!(sets[2].len() >= 399 - 44 && sets[2].iter().all(|it| !sets[0].contains(it) && !sets[1].contains(it)));
+    }
+
+    /// One stage of 1 TB and eight of 131 GB, and so many of 8 GB.
+    fn heavy_night(small: usize) -> Vec<Request> {
+        let mut requests = jobs(&vec![2000; 9 + small]);
+        for (nth, Request { job, data, .. }) in requests.iter_mut().enumerate() {
+            let bytes = [1024, 131, 8][usize::from(nth > 0) + usize::from(nth > 8)] * 1_000_000_000;
+            (data.has_stage, data.stage_bytes, data.large_made_eighths) = (true, Some(bytes), (nth < 9).then_some(0));
+            job.driver.home = NodeId::new(nth as u32, 0);
+        }
+        requests
+    }
+
+    #[test]
+    fn large_stages_divide_the_ring_by_their_bytes_whatever_the_small_ones_do() {
+        let homes =
+            |small| Vec::from_iter(shares(cluster(400, 1), heavy_night(small))[..9].iter().map(|it| it.home.clone()));
+        assert_eq!([0, 1].map(|job| homes(31)[job].len()), [223, 22]);
+        assert_eq!(Set::from_iter(homes(31).into_iter().flatten()).len(), 400);
+        assert!([0, 1, 9].into_iter().all(|small| homes(small) == homes(31)));
+    }
+
+    #[test]
+    fn the_first_large_stage_to_show_its_size_does_not_take_the_whole_ring() {
+        let mut requests = heavy_night(31);
+        for Request { data, .. } in &mut requests[1..] {
+            (data.stage_bytes, data.large_made_eighths) = (None, None);
+        }
+        assert_eq!(shares(cluster(400, 1), requests)[0].home.len(), 10);
+    }
+
+    #[test]
+    fn large_stages_yield_to_small_ones_and_then_make_results_in_their_own_homes() {
+        let is_at_home = |it: &Share| it.nodes.iter().all(|node| it.home.contains(node));
+        let (with_small, alone) = (shares(cluster(400, 1), heavy_night(31)), shares(cluster(400, 1), heavy_night(0)));
+        assert!(with_small[..9].iter().all(|it| is_at_home(it) && it.nodes.len() <= 4));
+        assert!(with_small[9..].iter().all(|it| it.nodes.len() >= 11));
+        assert_eq!(with_small.iter().map(|it| it.nodes.len()).sum::<usize>(), 399);
+        assert!(alone.iter().all(|it| is_at_home(it) && it.nodes.len() + 1 >= it.home.len()));
+    }
+
+    #[test]
+    fn a_large_stage_that_has_only_begun_leaves_nodes_idle_while_its_users_small_stages_use_its_sinks() {
+        let mut requests = heavy_night(8);
+        for (nth, request) in (0..).zip(&mut requests[9..]) {
+            settle(request, ids(12 * nth..12 * (nth + 1)));
+            request.data.most_nodes = Some(12);
+        }
+        assert!(sizes(cluster(400, 1), requests.clone())[0] <= 28);
+        requests[0].claim.user = UserId::of("ann");
+        assert!(sizes(cluster(400, 1), requests)[0] > 100);
+    }
+
+    #[test]
+    fn on_a_small_cluster_large_stages_get_makers_by_what_each_has_left() {
+        let mut requests = heavy_night(0).split_off(7);
+        assert_eq!(sizes(cluster(100, 1), requests.clone()), [50, 50]);
+        requests[1].data.large_made_eighths = Some(3);
+        assert!(sizes(cluster(100, 1), requests)[0].abs_diff(59) <= 1);
     }
 
     #[test]

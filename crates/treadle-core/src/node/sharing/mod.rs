@@ -6,9 +6,11 @@
 //!
 //! There is no coordinator, and the nodes need not agree. While their lists differ, sets overlap or leave nodes idle,
 //! which costs only time. What an owner does with its set is left to the owner. A new rule for the size of a set
-//! belongs in `quotas`, one for its place in `assignment`, and one for when a job waits for its set in `notifier`.
+//! belongs in `quotas`, one for where a stage's data goes in `homes`, one for where tasks run in `assignment`,
+//! and one for when a job waits for its set in `notifier`.
 
 mod assignment;
+mod homes;
 mod notifier;
 mod quotas;
 
@@ -37,7 +39,7 @@ impl Sharing {
 
     /// An owner that has died or stopped answering will place no tasks, so its nodes are better used by other jobs.
     pub fn withdraw_demand(&mut self, ctx: &mut Context, cluster: &mut Cluster, owner: OwnerId) {
-        let demand = cluster.peers().membership().demand_of(owner).copied();
+        let demand = cluster.peers().membership().demand_of(owner).cloned();
         if let Some(demand) = demand.filter(|demand| demand.cpu > 0 && self.notifier.has_owner(owner)) {
             self.declare_demand(ctx, cluster, Demand { sequence: demand.sequence + 1, cpu: 0, ..demand });
         }
@@ -67,19 +69,24 @@ impl Sharing {
         }
         let mut requests = Map::<JobId, Request>::default();
         for demand in peers.membership().demands_since(ctx.now().earlier_by(DEMAND_LASTS)).filter(|it| it.cpu > 0) {
-            let &Demand { job, claim, cpu, data, .. } = demand;
+            let &Demand { job, claim, cpu, ref data, .. } = demand;
             let add_owner = |request: &mut Request| {
                 request.cpu += cpu;
                 request.data.stored_bytes += data.stored_bytes;
                 request.data.stage_bytes =
                     request.data.stage_bytes.into_iter().chain(data.stage_bytes).reduce(u64::saturating_add);
-                request.data.sinks = request.data.sinks.max(data.sinks);
-                request.data.keeps_to_home = false;
+                if (data.is_settled, &data.sinks) > (request.data.is_settled, &request.data.sinks) {
+                    (request.data.is_settled, request.data.sinks) = (data.is_settled, data.sinks.clone());
+                }
+                request.data.most_nodes = None;
+                request.data.large_made_eighths =
+                    request.data.large_made_eighths.into_iter().chain(data.large_made_eighths).min();
                 request.data.has_stage |= data.has_stage;
                 request.data.is_reading &= data.is_reading;
             };
             let arrived_at = self.notifier.arrival_of(job);
-            requests.entry(job).and_modify(add_owner).or_insert(Request { job, claim, cpu, data, arrived_at });
+            let first = || Request { job, claim, cpu, data: data.clone(), arrived_at };
+            requests.entry(job).and_modify(add_owner).or_insert_with(first);
         }
         let (ring, requests) = (ring(peers.membership().member_states()), Vec::from_iter(requests.into_values()));
         for (owner, set) in self.notifier.reassign(ctx.now(), &ring, &requests) {

@@ -10,6 +10,7 @@ use crate::Map;
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::member::Member;
 use crate::protocol::message::{Demand, NodeSet};
+use crate::protocol::ring::MOST_SINKS;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{ARRIVALS_SETTLE_IN, DEMAND_LASTS, LONGEST_WAIT_FOR_ARRIVALS, REASSIGN_AT_MOST_EVERY};
 
@@ -103,14 +104,21 @@ impl NodeSetNotifier {
             let last_arrival = self.arrivals.iter().filter(|(job, _)| **job != local.job).map(|(_, it)| it.at).max();
             let settled_at =
                 last_arrival.map(|at| (at + ARRIVALS_SETTLE_IN).min(local.since + LONGEST_WAIT_FOR_ARRIVALS));
-            let set = match share_of(local.job, ring, requests) {
-                None => NodeSet::All,
-                Some(share) if share.is_capped && settled_at > Some(now) => {
+            let share = share_of(local.job, ring, requests);
+            // A demand begins small. Each node that a stage is given meanwhile would become a peer of all its sinks.
+            let is_starting = |it: &&Request| it.data.has_stage && it.data.stage_bytes.is_none();
+            let is_one_of_several = ring.len() > MOST_SINKS
+                && requests.iter().filter(is_starting).any(|it| it.job == local.job)
+                && requests.iter().filter(is_starting).count() > 1;
+            let may_wait = is_one_of_several || share.as_ref().is_some_and(|it| it.is_capped);
+            let set = match share {
+                _ if may_wait && settled_at > Some(now) => {
                     waits.extend(settled_at);
                     NodeSet::Undecided
                 }
+                None => NodeSet::All,
                 Some(share) => {
-                    NodeSet::Only { nodes: share.nodes.into(), home: share.home, spared: share.spared.into() }
+                    NodeSet::Only { nodes: share.nodes.into(), home: share.home.into(), spared: share.spared.into() }
                 }
             };
             if local.told.as_ref() != Some(&set) {

@@ -13,16 +13,16 @@ use crate::protocol::share::{self, Claim, UserId};
 use crate::protocol::time::Time;
 
 /// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
-const LEAST_NODES: usize = 2;
+pub(super) const LEAST_NODES: usize = 2;
 /// A quota does justice to a job's priority if it is off by no more than its exact share divided by this.
 const MOST_ERROR: u64 = 8;
 /// One stage is far larger than another if it has this many times the bytes.
 pub(super) const FAR_LARGER: u64 = 5;
 /// A far larger job's weight is divided by this.
-const YIELDS_BY: u64 = 4;
+pub(super) const YIELDS_BY: u64 = 4;
 
 /// What all of one job's owners ask for together.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Request {
     pub job: JobId,
     pub claim: Claim,
@@ -32,6 +32,19 @@ pub(super) struct Request {
     pub arrived_at: Time,
 }
 
+impl Request {
+    /// Shares are laid round the ring in this order.
+    pub fn place_in_line(&self) -> (bool, JobId) {
+        (!self.data.is_large(), self.job)
+    }
+
+    /// What a large stage costs. A wider home pays more for each byte, since its nodes have more peers.
+    pub fn cost(&self) -> f64 {
+        let bytes = self.data.stage_bytes.unwrap_or(0) as f64;
+        bytes * bytes.sqrt().sqrt().sqrt()
+    }
+}
+
 fn all_cpu(ring: &[&Member]) -> u64 {
     ring.iter().map(|member| member.resources.cpu).sum()
 }
@@ -39,8 +52,7 @@ fn all_cpu(ring: &[&Member]) -> u64 {
 pub(super) fn nodes_wanted(ring: &[&Member], requests: &[&Request]) -> Vec<usize> {
     let all_cpu = all_cpu(ring);
     let by_cpu = |it: &Request| (it.cpu.min(all_cpu) * ring.len() as u64).div_ceil(all_cpu);
-    let most = |it: &Request| it.data.sinks.filter(|_| it.data.keeps_to_home).map_or(usize::MAX, |home| home.len);
-    requests.iter().map(|it| most(it).min(by_cpu(it) as usize)).collect()
+    requests.iter().map(|it| it.data.most_nodes.unwrap_or(usize::MAX).min(by_cpu(it) as usize)).collect()
 }
 
 /// Returns nothing if the jobs do not compete, or if whole nodes are too coarse for their priorities. Each node then divides itself.
@@ -115,6 +127,26 @@ fn weights(requests: &[&Request]) -> Vec<u64> {
         let (before, after) = (sum(jobs), sum(others) * YIELDS_BY + sum(large));
         others.iter().for_each(|&(_, job)| weights[job] *= YIELDS_BY);
         jobs.iter().for_each(|&(_, job)| weights[job] = (weights[job] * before / after).max(1));
+        if requests[jobs[(jobs.len() - 1) / 2].1].data.is_large() {
+            end_together(requests, jobs.iter().map(|&(_, job)| job), &mut weights);
+        }
     }
     weights
+}
+
+/// Divides what the large stages among these jobs weigh together by what each has left to do, which includes its readers.
+fn end_together(requests: &[&Request], jobs: impl Iterator<Item = usize>, weights: &mut [u64]) {
+    let work =
+        |job: usize| Some((job, requests[job].cost() * f64::from(10 - requests[job].data.large_made_eighths?.min(8))));
+    let (jobs, works): (Vec<usize>, Vec<f64>) = jobs.filter_map(work).unzip();
+    let priority = |job: usize| requests[job].claim.priority.hundredths() as f64;
+    let parts = Vec::from_iter(jobs.iter().zip(at_least_half_the_mean(works)).map(|(&job, it)| it * priority(job)));
+    let for_each_part = jobs.iter().map(|&job| weights[job]).sum::<u64>() as f64 / parts.iter().sum::<f64>();
+    jobs.iter().zip(parts).for_each(|(&job, part)| weights[job] = ((part * for_each_part) as u64).max(1));
+}
+
+/// This bounds how long a large stage is made to wait for a far larger one.
+pub(super) fn at_least_half_the_mean(sizes: Vec<f64>) -> Vec<f64> {
+    let least = (sizes.iter().sum::<f64>() / sizes.len() as f64 / 2.0).max(1.0);
+    sizes.into_iter().map(|size| size.max(least)).collect()
 }

@@ -47,18 +47,28 @@ pub(super) struct Reading {
     began_at: Time,
     ended_at: Option<Time>,
     finished: u32,
+    /// How many readers there are, and how long all their inputs would take to send.
+    readers: u32,
+    time_to_send_all: Duration,
     /// How long the inputs of the smallest reader would take to send.
     pub time_to_send: Duration,
 }
 
 impl Reading {
+    pub fn has_ended(self) -> bool {
+        self.ended_at.is_some()
+    }
+
     pub fn time(self, now: Time) -> Duration {
         self.ended_at.unwrap_or(now) - self.began_at
     }
 
-    /// The time for each reader, including the waits for its inputs and for other jobs' tasks.
+    /// The time for each usual reader, including the waits for its inputs and for other jobs' tasks. The readers of hot
+    /// indices go first, and count for their size.
     pub fn pace(self, now: Time) -> Duration {
-        self.time(now) / self.finished.max(1)
+        let in_usual_readers = self.time_to_send_all.as_nanos().checked_div(self.time_to_send.as_nanos());
+        let extra = u32::try_from(in_usual_readers.unwrap_or(0)).unwrap_or(u32::MAX).saturating_sub(self.readers);
+        self.time(now) / if self.finished == 0 { 1 } else { self.finished.saturating_add(extra) }
     }
 }
 
@@ -265,9 +275,15 @@ impl NodeCapacity {
 
     /// Counts a reader whose inputs were gathered on the node, and keeps it there.
     pub fn add_own_reader(&mut self, now: Time, time_to_send: Duration) {
-        let fresh = Reading { began_at: now, ended_at: None, finished: 0, time_to_send };
+        let (finished, readers, time_to_send_all) = Default::default();
+        let fresh = Reading { began_at: now, ended_at: None, finished, readers, time_to_send_all, time_to_send };
         let reading = self.reading.filter(|it| it.ended_at.is_none() && self.backlog() > 0).unwrap_or(fresh);
-        self.reading = Some(Reading { time_to_send: time_to_send.min(reading.time_to_send), ..reading });
+        self.reading = Some(Reading {
+            readers: reading.readers.saturating_add(1),
+            time_to_send_all: reading.time_to_send_all.saturating_add(time_to_send),
+            time_to_send: time_to_send.min(reading.time_to_send),
+            ..reading
+        });
         self.keep(now, Affinity::Inputs(time_to_send));
     }
 

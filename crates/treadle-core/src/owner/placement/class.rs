@@ -205,10 +205,12 @@ impl SchedulingClass {
     }
 
     /// Lets any node have the tasks that prefer a node with no slots. The readers that wait for a suspect node are left for
-    /// its column to steal.
+    /// its column to steal, if any of that is left.
     pub fn requeue_tasks_of_unusable_nodes(&mut self, is_suspect: impl Fn(NodeId) -> bool) {
+        let columns = Set::from_iter(self.nodes.values().filter(|it| it.slots > 0).filter_map(NodeCapacity::column));
         for (&node, capacity) in &mut self.nodes {
-            if capacity.slots == 0 && !(capacity.is_bound_to_column() && is_suspect(node)) {
+            let has_column = capacity.is_bound_to_column() && capacity.column().is_some_and(|it| columns.contains(&it));
+            if capacity.slots == 0 && !(has_column && is_suspect(node)) {
                 self.preferred -= capacity.preferred.len();
                 self.anywhere.extend(capacity.preferred.drain(..));
             }

@@ -23,6 +23,7 @@ pub(super) const DECLARE_FROM_TASKS: usize = 16;
 pub(super) const DIVIDE_FROM_NODES: usize = 4;
 /// A demand that is rising is overstated by this factor, so that it takes few declarations to reach any size.
 const HEADROOM: u64 = 4;
+const SAME_SIZE_WITHIN_ONE_IN: u64 = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct ClusterDemand {
@@ -52,7 +53,7 @@ impl ClusterDemand {
     }
 
     pub fn is_less_than(&self, cpu: u64) -> bool {
-        self.declared.map_or(0, |(demand, _)| demand.cpu) < cpu
+        self.declared.as_ref().map_or(0, |(demand, _)| demand.cpu) < cpu
     }
 
     pub fn raise(&mut self, ctx: &mut Context, cpu: u64, data: DataDemand) {
@@ -61,7 +62,7 @@ impl ClusterDemand {
 
     /// Lowers or renews the demand. Returns whether the nodes that may take tasks have changed.
     pub fn tick(&mut self, ctx: &mut Context, cpu_now: u64, data: DataDemand) -> bool {
-        let Some((declared, at)) = self.declared else { return false };
+        let Some((declared, at)) = self.declared.clone() else { return false };
         let was_feeding_many = self.is_feeding_many();
         self.launches = [0, self.launches[0], self.launches[1]];
         let has_spared_node_changed =
@@ -71,25 +72,32 @@ impl ClusterDemand {
         let all_cpu: u64 = ctx.cluster().member_states().map(|state| state.member.resources.cpu).sum();
         if 2 * cpu < declared.cpu.min(all_cpu) {
             self.declare(ctx, cpu + cpu / 4, data);
-        } else if ctx.now() - at >= RENEW_DEMAND_EVERY || has_changed_much(declared.data, data) {
+        } else if ctx.now() - at >= RENEW_DEMAND_EVERY || has_changed_much(&declared.data, &data) {
             self.declare(ctx, declared.cpu, data);
         }
         has_spared_node_changed || !self.is_declared()
     }
 
     pub fn declare_again(&mut self, ctx: &mut Context, data: DataDemand) {
-        if let Some((declared, _)) = self.declared {
+        if let Some((declared, _)) = &self.declared {
             self.declare(ctx, declared.cpu, data);
         }
     }
 
     /// Sends this process's demand to its node. A demand of no CPUs withdraws the earlier one.
-    fn declare(&mut self, ctx: &mut Context, cpu: u64, data: DataDemand) {
+    fn declare(&mut self, ctx: &mut Context, cpu: u64, mut data: DataDemand) {
+        // Homes are laid out by these sizes, and would shift with every sample.
+        let declared_bytes = self.declared.as_ref().and_then(|(demand, _)| demand.data.stage_bytes);
+        if let Some((old, new)) = declared_bytes.zip(data.stage_bytes.as_mut())
+            && old.abs_diff(*new) < old / SAME_SIZE_WITHIN_ONE_IN
+        {
+            *new = old;
+        }
         // The sequence number in between is left for the node, which withdraws the demand of an owner that falls silent.
         self.sequence += 2;
         let demand =
             Demand { owner: ctx.id(), job: ctx.job_id(), claim: ctx.claim(), sequence: self.sequence, cpu, data };
-        ctx.send_to_own_node(OwnerToNode::Demand(demand));
+        ctx.send_to_own_node(OwnerToNode::Demand(demand.clone()));
         match (mem::replace(&mut self.declared, (cpu > 0).then_some((demand, ctx.now()))), cpu) {
             (None, _) => {
                 (self.set, self.cpu_at_last_tick) = (NodeSet::Undecided, cpu);
@@ -116,14 +124,16 @@ impl ClusterDemand {
 }
 
 /// Every declaration is gossiped to the whole cluster, so smaller changes wait for the next renewal.
-fn has_changed_much(old: DataDemand, new: DataDemand) -> bool {
+fn has_changed_much(old: &DataDemand, new: &DataDemand) -> bool {
     let has_size_changed = match (old.stage_bytes, new.stage_bytes) {
         (Some(old), Some(new)) => old.max(new) / 2 > old.min(new),
         (old, new) => old != new,
     };
     has_size_changed
         || new.stored_bytes > 2 * old.stored_bytes
-        || (new.is_reading, new.sinks, new.keeps_to_home) != (old.is_reading, old.sinks, old.keeps_to_home)
+        || (new.is_reading, new.is_settled, new.most_nodes) != (old.is_reading, old.is_settled, old.most_nodes)
+        || new.sinks != old.sinks
+        || new.is_large() != old.is_large()
 }
 
 /// These methods adopt the node set that the node has worked out.
@@ -163,13 +173,11 @@ mod tests {
 
     use super::*;
     use crate::owner::samples::sample_node;
-    use crate::protocol::ring::Stretch;
 
     #[test]
     fn each_node_is_told_once_of_each_change_of_the_set() {
         let nodes = |numbers: Range<u64>| numbers.map(NodeId::from_bits).collect::<Arc<[_]>>();
-        let only =
-            |numbers| NodeSet::Only { nodes: nodes(numbers), home: Stretch { start: 0, len: 1 }, spared: [].into() };
+        let only = |numbers| NodeSet::Only { nodes: nodes(numbers), home: nodes(0..1), spared: [].into() };
         let (mut demand, mut ctx) = (ClusterDemand::default(), Context::sample_driver());
         let mut told_after = |set: NodeSet| {
             demand.adopt(set);

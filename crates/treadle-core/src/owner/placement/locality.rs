@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::capacity::Column;
+use super::capacity::{Column, NodeCapacity};
 use super::class::{Preference, SchedulingClass};
 use super::sinks::SENT_BYTES_PER_SECOND;
 use crate::owner::objects::Objects;
@@ -77,7 +77,10 @@ pub(super) fn preference_by_inputs(
     let least_loaded_in_column = || {
         let column = column?;
         let nodes = samples.iter().filter(|it| it.stripe == column.0).filter_map(|it| it.gathered_on);
-        let allowed = nodes.filter(|&node| ctx.is_usable_or_suspect(node));
+        // A column may be one machine, whose nodes fall silent together.
+        let has_usable = |(&node, it): (&NodeId, &NodeCapacity)| it.column() == Some(column) && ctx.is_usable(node);
+        let can_steal = || class.nodes.iter().any(has_usable);
+        let allowed = nodes.filter(|&node| ctx.is_usable(node) || (ctx.is_usable_or_suspect(node) && can_steal()));
         // Two hot readers in a row would outlast all the other readers together.
         let is_hot = samples.iter().any(|sample| sample.is_hot);
         let rivals = |node: &NodeId| class.nodes.get(node).filter(|_| is_hot).map_or(0, |it| it.hot_readers);

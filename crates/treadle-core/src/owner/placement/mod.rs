@@ -32,6 +32,7 @@
 //! - `demand`: this process's share of a busy cluster.
 //! - `sinks`: which nodes take a stage's stripes. `balance` gives each its indices, and `stage` says when that is done.
 //! - `laggards`: which of those nodes do not keep up. `late_readers` shares out the readers of such a node.
+//! - `pacing`: which makers get no more of a stage's tasks, so that all end together.
 
 mod backlog;
 mod balance;
@@ -44,6 +45,7 @@ mod group_views;
 mod laggards;
 mod late_readers;
 mod locality;
+mod pacing;
 mod quarantine;
 mod round;
 mod sinks;
@@ -76,7 +78,7 @@ use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{FunctionId, NodeId, ObjectId};
 use crate::protocol::message::{DataDemand, NodeSet};
-use crate::protocol::resources::Resources;
+use crate::protocol::resources::{Resources, UNIT};
 use crate::protocol::ring::MOST_SINKS;
 use crate::protocol::task::{Constraint, Kind, Strategy, Template};
 use crate::protocol::time::Time;
@@ -287,7 +289,10 @@ impl Placement {
             tasks += ready;
             cpu += key.resources.cpu * (ready as u64).min(self.slots_worth_using(class).map_or(u64::MAX, u64::from));
         }
-        if tasks < DECLARE_FROM_TASKS { 0 } else { cpu }
+        // A node is busy with a stage's task until the result has been saved, which may be long after the task has run.
+        let unsaved: usize = self.stages.values().filter(|it| it.is_announced()).map(Stage::sent_tasks).sum();
+        let is_saving = unsaved > 0 && self.demand.is_declared();
+        if tasks < DECLARE_FROM_TASKS && !is_saving { 0 } else { cpu.max(unsaved as u64 * UNIT) }
     }
 
     fn data_demand(&self, ctx: &Context, objects: &Objects) -> DataDemand {
@@ -297,22 +302,36 @@ impl Placement {
         let stages = || self.stages.values().filter(|stage| stage.has_tasks() || (is_reading && stage.is_read()));
         let stage_bytes = stages().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
         let largest = stages().max_by_key(|it| it.expected_bytes(now));
-        let sinks = largest.and_then(Stage::settled_stretch);
-        let would_link_to_many = |stage: &Stage| {
-            ctx.cluster().known_nodes().len() > MOST_SINKS
-                && self.run_time_if_only_running(stage).is_some_and(|it| stage.is_bound_by_sinks(it))
-        };
-        let keeps_to_home = largest.is_some_and(|it| it.has_sinks() && (is_reading || would_link_to_many(it)));
+        let sinks: Arc<[NodeId]> = largest.map_or_else(Arc::default, |it| it.sinks().into());
+        let is_settled = largest.is_some_and(|it| it.is_settled(now));
+        let large_made_eighths = largest.filter(|it| it.is_large(ctx)).map(Stage::made_eighths);
+        let would_link_to_many =
+            |stage: &Stage| ctx.cluster().known_nodes().len() > MOST_SINKS && self.mostly_sends(stage);
+        let most_nodes = largest.filter(|_| is_settled).and_then(|stage| match sinks.len() {
+            sinks if is_reading => Some(sinks),
+            sinks if stage.is_large(ctx) => would_link_to_many(stage).then_some(sinks),
+            // The sinks would keep up with few more makers than this.
+            sinks => would_link_to_many(stage).then_some(sinks * 3 / 2),
+        });
         let (stored_bytes, has_stage) = (objects.stored_bytes(), stages().any(Stage::is_announced));
-        DataDemand { stored_bytes, has_stage, stage_bytes, sinks, keeps_to_home, is_reading }
+        DataDemand {
+            stored_bytes,
+            has_stage,
+            stage_bytes,
+            large_made_eighths,
+            sinks,
+            is_settled,
+            most_nodes,
+            is_reading,
+        }
     }
 
-    /// Returns nothing if more tasks are ready than this stage has.
-    fn run_time_if_only_running(&self, stage: &Stage) -> Option<Duration> {
+    /// Whether the ready tasks are all this stage's, and spend less time running than their results take to send.
+    fn mostly_sends(&self, stage: &Stage) -> bool {
         let ready: usize = self.confined_classes().map(|(_, class)| class.ready_tasks()).sum();
         let run_time = |class: &SchedulingClass| class.longest_run_time(|function| self.estimates.usual(function));
         let longest = self.confined_classes().try_fold(Duration::ZERO, |most, (_, it)| Some(most.max(run_time(it)?)));
-        longest.filter(|_| ready <= stage.unfinished_tasks())
+        ready <= stage.unfinished_tasks() && longest.is_some_and(|run_time| stage.is_bound_by_sinks(run_time))
     }
 
     pub fn is_in_node_set(&self, node: NodeId) -> bool {

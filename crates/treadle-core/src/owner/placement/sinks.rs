@@ -1,13 +1,14 @@
 //! Which nodes take the stripes of a stage. See journal/stage-maps.md.
 //!
-//! They are a stretch of the ring. It begins as the job's home, which `node/sharing` chooses. A wider stretch
-//! evens out the load of jobs that end at different times, but costs more messages and links, so only large results get one.
+//! They begin with the job's home, which `node/sharing` chooses. Adding the next nodes of the ring
+//! evens out the load of jobs that end at different times, but costs more messages and links, so only large results get those.
 
+use crate::Map;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::NodeSet;
 use crate::protocol::replica_locations::ONE_ROW_UP_TO;
-use crate::protocol::ring::{MOST_SINKS, Stretch, ring};
+use crate::protocol::ring::{MOST_SINKS, MOST_SINKS_IF_LARGE, ring, widen};
 
 /// A smaller stripe costs more in packets and links than a second hop costs in bytes.
 const LEAST_STRIPE_BYTES: u64 = 96 << 10;
@@ -15,6 +16,8 @@ const LEAST_STRIPE_BYTES: u64 = 96 << 10;
 const AMPLE_STRIPE_BYTES: u64 = 256 << 10;
 /// A link beyond the grid's is not worth making for less of a stage than this.
 const LEAST_LINK_BYTES: u64 = 1 << 20;
+/// A stage of this size keeps ten small machines busy for most of a minute.
+const LARGE_STAGE_BYTES: u64 = 32 << 30;
 /// This is about what a core can encrypt and send in a second, if its machine is small and its network is virtual.
 pub(super) const SENT_BYTES_PER_SECOND: f64 = 100e6;
 
@@ -25,23 +28,39 @@ pub(super) struct StageSize {
     pub result_bytes: u64,
 }
 
+pub(super) fn is_large(ctx: &Context, stage_bytes: u64) -> bool {
+    // A simulated stage has smaller results, and also fewer.
+    stage_bytes >= ctx.scale().of(ctx.scale().of(LARGE_STAGE_BYTES))
+}
+
 /// Returns no nodes if the stripes should go through the grid.
-pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> (Stretch, Vec<NodeId>) {
+pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> Vec<NodeId> {
     let ring = ring(ctx.cluster().member_states());
-    let (makers, share) = match set {
-        NodeSet::Only { nodes, home, .. } => (nodes.len(), *home),
+    let (makers, home) = match set {
+        NodeSet::Only { nodes, home, .. } => {
+            let positions = Map::from_iter(ring.iter().enumerate().map(|(position, member)| (member.id, position)));
+            (nodes.len(), home.iter().filter_map(|node| positions.get(node)).copied().collect())
+        }
         NodeSet::All | NodeSet::Undecided => {
             let start = ring.iter().position(|it| it.id == ctx.driver_id().home).map_or(0, |own| own + 1);
-            (ring.len(), Stretch { start, len: ring.len() })
+            (ring.len(), Vec::from_iter((start..ring.len()).chain(0..start)))
         }
     };
+    let is_large = is_large(ctx, size.result_bytes.saturating_mul(size.tasks as u64));
     let size = StageSize { result_bytes: ctx.scale().weigh(size.result_bytes), ..size };
-    let len = width(size, makers, share.len, ring.len());
+    let len =
+        if is_large && fills(size, home.len()) { home.len() } else { width(size, makers, home.len(), ring.len()) };
     // A driver that feeds so many nodes keeps its own machine busy enough.
     let is_spared =
         |node: &NodeId| set.spares(*node) || (len > ONE_ROW_UP_TO && ctx.is_driver() && *node == ctx.node().id);
-    let stretch = Stretch { len, ..share };
-    (stretch, stretch.of(&ring).map(|member| member.id).filter(|node| !is_spared(node)).collect())
+    widen(home, len, ring.len()).into_iter().map(|position| ring[position].id).filter(|node| !is_spared(node)).collect()
+}
+
+/// Whether a large stage can have so many sinks: their stripes and links must have half of the bytes that make them worthwhile.
+fn fills(StageSize { tasks, pieces, result_bytes }: StageSize, sinks: usize) -> bool {
+    let by_links = (result_bytes.saturating_mul(tasks as u64) / LEAST_LINK_BYTES).isqrt();
+    sinks <= MOST_SINKS_IF_LARGE
+        && 2 * by_links.min(result_bytes / LEAST_STRIPE_BYTES).min(pieces.into()) >= sinks as u64
 }
 
 fn width(StageSize { tasks, pieces, result_bytes }: StageSize, makers: usize, share: usize, all: usize) -> usize {

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use super::balance::{Sink, balance};
 use super::laggards::Laggards;
-use super::sinks::{SENT_BYTES_PER_SECOND, StageSize, choose_sinks};
+use super::pacing::Pacing;
+use super::sinks::{SENT_BYTES_PER_SECOND, StageSize, choose_sinks, is_large};
 use super::stage_sizes::StageSizes;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
@@ -18,10 +19,12 @@ use crate::protocol::member::MemberStatus;
 use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::replica_locations::{ONE_ROW_UP_TO, ReplicaLocations};
 use crate::protocol::resources::UNIT;
-use crate::protocol::ring::{Stretch, ring};
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, WAIT_FOR_MORE_SHAPES};
+use crate::protocol::timing::{
+    ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, HOME_SETTLES_IN, LONGEST_PAUSE_IN_A_STAGE,
+    STRIPE_IS_LATE_AFTER, TICK, WAIT_FOR_MORE_SHAPES,
+};
 use crate::{Map, Set};
 
 /// Fewer tasks than this are not worth a round trip to their owner.
@@ -30,6 +33,10 @@ const PLAN_FROM_TASKS: usize = 16;
 const SHAPES_TO_PLAN_BY: usize = 8;
 /// Until one task in this many has ended, the map follows the job's share wherever that goes.
 const EARLY_ONE_IN: usize = 16;
+/// Until one in this many has been sent, a large stage is mapped afresh whenever its home changes.
+const HARDLY_BEGUN_ONE_IN: usize = 48;
+/// While jobs keep arriving it follows for longer, since homes that settle at different moments overlap.
+const UNSETTLED_ONE_IN: usize = 6;
 /// After that it follows only a share that has grown to this many times the size, or a cluster that has grown.
 const WORTH_GROWING_BY: usize = 3;
 /// A node is avoided once this many results in a row have had to put its stripe elsewhere.
@@ -48,9 +55,12 @@ const FORGET_AFTER: Duration = Duration::from_secs(30);
 #[derive(Debug, Default)]
 pub(super) struct Stage {
     pieces: u32,
-    /// The unfinished tasks, each with whether it has been sent.
-    unfinished: Map<u64, bool>,
+    /// The unfinished tasks, each with the node that it was last sent to.
+    unfinished: Map<u64, Option<NodeId>>,
     sent: usize,
+    pacing: Pacing,
+    /// The makers that have all the tasks that they can save in time.
+    held_back: Vec<NodeId>,
     finished: usize,
     /// Whether readers have been placed since the last task ended. Further tasks then begin a new stage.
     is_read: bool,
@@ -60,12 +70,14 @@ pub(super) struct Stage {
     sizes: StageSizes,
     laggards: Laggards,
     first_shape_at: Option<Time>,
+    last_report: Option<(NodeId, Time)>,
     /// The nodes that should take stripes, and the map over all of them, whether they take stripes just now or not.
     sinks: Vec<NodeId>,
     map: Striping,
-    /// Where the sinks were in the ring when they were chosen, and how many nodes the cluster had.
-    stretch: Option<Stretch>,
+    /// How many nodes the cluster had when the sinks were chosen.
     cluster_size: usize,
+    /// When the map last followed the job's share.
+    moved_at: Time,
     /// How many tasks had ended when the speeds were last judged.
     judged_at: usize,
     /// For each node that the latest results have passed over, how many of them have.
@@ -93,7 +105,7 @@ impl Stage {
         if self.is_read {
             self.end(ctx);
         }
-        self.unfinished.insert(serial, false);
+        self.unfinished.insert(serial, None);
         self.grown_at = ctx.now();
         self.announce_if_large(ctx);
     }
@@ -114,14 +126,22 @@ impl Stage {
         if self.makers.insert(node, true) != Some(true) && self.is_announced() {
             ctx.send_to_node(node, OwnerToNode::PlanStage { pieces: self.pieces, plan: self.plan.clone() });
         }
-        if let Some(is_sent) = self.unfinished.get_mut(&serial) {
-            self.sent += usize::from(!mem::replace(is_sent, true));
+        if let Some(sent_to) = self.unfinished.get_mut(&serial) {
+            match sent_to.replace(node) {
+                Some(earlier) => self.pacing.remove_task(ctx.now(), earlier, false),
+                None => self.sent += 1,
+            }
+            self.pacing.add_task(ctx.now(), node);
         }
     }
 
     pub fn remove_task(&mut self, now: Time, serial: u64) {
-        if let Some(was_sent) = self.unfinished.remove(&serial) {
-            (self.finished, self.sent, self.used_at) = (self.finished + 1, self.sent - usize::from(was_sent), now);
+        if let Some(sent_to) = self.unfinished.remove(&serial) {
+            (self.finished, self.used_at) = (self.finished + 1, now);
+            if let Some(node) = sent_to {
+                self.sent -= 1;
+                self.pacing.remove_task(now, node, true);
+            }
         }
     }
 
@@ -140,14 +160,26 @@ impl Stage {
     }
 
     /// Returns whether the laggards have been found afresh.
-    pub fn add_result(&mut self, now: Time, shape: &ResultShape, late: &LateTakers) -> bool {
+    pub fn add_result(&mut self, now: Time, maker: NodeId, shape: &ResultShape, late: &LateTakers) -> bool {
         self.first_shape_at.get_or_insert(now);
         self.sizes.add(shape);
-        self.laggards.add(now, late)
+        // Results that were saved together had their stripes in the same batches, and so have only one thing to tell.
+        let is_repeat = |(last_maker, at)| last_maker == maker && now - at < STRIPE_IS_LATE_AFTER;
+        !self.last_report.replace((maker, now)).is_some_and(is_repeat) && self.laggards.add(now, late)
     }
 
     pub fn laggards(&self) -> Option<&Laggards> {
         self.has_tasks().then_some(&self.laggards)
+    }
+
+    /// Finds the makers that should get no task for now. Returns whether there are any, or were.
+    pub fn pace_makers(&mut self, now: Time, mostly_sends: bool) -> bool {
+        let late = if mostly_sends { self.pacing.too_far_behind(now, self.unfinished.len()) } else { Vec::new() };
+        !(mem::replace(&mut self.held_back, late).is_empty() && self.held_back.is_empty())
+    }
+
+    pub fn rest_ends_at(&self, now: Time, node: NodeId) -> Option<Time> {
+        self.laggards()?.rest_ends_at(node).max(self.held_back.contains(&node).then(|| now + 2 * TICK))
     }
 
     /// Notes which nodes did not take their stripes. A result that followed the plan then shares the plan's memory.
@@ -199,7 +231,9 @@ impl Stage {
 
     /// The first results come while tasks are still being submitted. Most shuffles have as many writers as readers.
     fn expected_tasks(&self, now: Time) -> usize {
-        let at_least = if now - self.grown_at < WAIT_FOR_MORE_SHAPES { self.pieces as usize } else { 0 };
+        // A driver that has been submitting for long is short of CPU time, and makes longer pauses.
+        let pause = (self.grown_at - self.announced_at).clamp(WAIT_FOR_MORE_SHAPES, LONGEST_PAUSE_IN_A_STAGE);
+        let at_least = if now - self.grown_at < pause { self.pieces as usize } else { 0 };
         at_least.max(self.finished + self.unfinished.len())
     }
 
@@ -208,18 +242,34 @@ impl Stage {
         Some(self.sizes.mean_result_bytes()?.saturating_mul(self.expected_tasks(now) as u64))
     }
 
-    pub fn settled_stretch(&self) -> Option<Stretch> {
-        self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
+    pub fn is_large(&self, ctx: &Context) -> bool {
+        self.expected_bytes(ctx.now()).is_some_and(|bytes| is_large(ctx, bytes))
     }
 
-    pub fn has_sinks(&self) -> bool {
-        !self.sinks.is_empty()
+    pub fn made_eighths(&self) -> u8 {
+        (8 * self.finished / (self.finished + self.unfinished.len()).max(1)) as u8
+    }
+
+    fn is_early(&self, now: Time) -> bool {
+        self.has_ended_less_than(if now - self.moved_at < HOME_SETTLES_IN { UNSETTLED_ONE_IN } else { EARLY_ONE_IN })
+    }
+
+    pub fn sinks(&self) -> &[NodeId] {
+        &self.sinks
+    }
+
+    pub fn is_settled(&self, now: Time) -> bool {
+        !self.sinks.is_empty() && !self.is_early(now)
     }
 
     /// Whether the sinks would set the pace, and not the makers, if a task takes this long to run.
     pub fn is_bound_by_sinks(&self, run_time: Duration) -> bool {
         let time_to_send = self.sizes.mean_result_bytes().unwrap_or(0) as f64 / SENT_BYTES_PER_SECOND;
         run_time.as_secs_f64() < CPU_BOUND_FROM * time_to_send
+    }
+
+    pub fn sent_tasks(&self) -> usize {
+        self.sent
     }
 
     pub fn unfinished_tasks(&self) -> usize {
@@ -260,8 +310,7 @@ impl Stage {
         }
         self.avoided_until.retain(|_, until| ctx.now() < *until);
         self.dismiss_stragglers(ctx.now());
-        self.find_sinks_in_ring(ctx);
-        let (is_early, is_in_first_half) = (self.has_ended_less_than(EARLY_ONE_IN), self.has_ended_less_than(2));
+        let (is_early, is_in_first_half) = (self.is_early(ctx.now()), self.has_ended_less_than(2));
         let is_judgement_due = !is_early && is_in_first_half && 4 * self.finished >= 7 * self.judged_at;
         if is_judgement_due {
             self.judged_at = self.finished;
@@ -294,13 +343,6 @@ impl Stage {
         }
     }
 
-    /// Every node that leaves or joins shifts the positions after its own.
-    fn find_sinks_in_ring(&mut self, ctx: &Context) {
-        let ring = ring(ctx.cluster().member_states());
-        let start = self.sinks.iter().find_map(|&sink| ring.iter().position(|member| member.id == sink));
-        self.stretch.iter_mut().for_each(|stretch| stretch.start = start.unwrap_or(stretch.start));
-    }
-
     /// What a sink needs for an even share of both replicas of the results that are still to be made.
     fn room_needed(&self) -> u64 {
         self.sizes.mean_result_bytes().unwrap_or(0).saturating_mul(2 * self.unfinished.len() as u64)
@@ -328,17 +370,20 @@ impl Stage {
     /// Adopts the sinks that would be chosen now, if that gains more than the move costs. Returns whether it did.
     fn follow_share(&mut self, ctx: &Context, set: &NodeSet, is_early: bool) -> bool {
         let (tasks, result_bytes) = (self.expected_tasks(ctx.now()), self.sizes.mean_result_bytes().unwrap_or(0));
-        let (stretch, wanted) = choose_sinks(ctx, set, StageSize { tasks, pieces: self.pieces, result_bytes });
+        let wanted = choose_sinks(ctx, set, StageSize { tasks, pieces: self.pieces, result_bytes });
         let (present, cluster_size) = (Set::from_iter(self.sinks.iter().copied()), ctx.cluster().known_nodes().len());
         let least_to_grow =
             if cluster_size > self.cluster_size { present.len() + 1 } else { present.len() * WORTH_GROWING_BY };
         let (kept, new): (Vec<NodeId>, Vec<NodeId>) = wanted.iter().partition(|node| present.contains(node));
-        if is_early && 8 * kept.len() < 7 * wanted.len().max(present.len()) {
+        // A node that two stages share has twice the others' work, so their homes must meet exactly.
+        if is_early && kept.len() < wanted.len().max(present.len()) {
             // Keeping a few indices where they are would cut every later result into many more stripes.
-            if 2 * kept.len() < wanted.len().max(present.len()) {
+            let has_hardly_begun =
+                self.is_large(ctx) && (self.finished + self.sent) * HARDLY_BEGUN_ONE_IN < self.unfinished.len();
+            if has_hardly_begun || 2 * kept.len() < wanted.len().max(present.len()) {
                 self.map = Striping::default();
             }
-            self.sinks = wanted;
+            (self.sinks, self.moved_at) = (wanted, ctx.now());
         } else if self.sinks.extract_if(.., |node| set.spares(*node)).count() > 0 || self.replace_lost_sinks(ctx, &new)
         {
             return true;
@@ -347,7 +392,7 @@ impl Stage {
         } else {
             return false;
         }
-        (self.stretch, self.cluster_size) = (Some(stretch), cluster_size);
+        self.cluster_size = cluster_size;
         true
     }
 
@@ -417,8 +462,8 @@ impl Stage {
 
     pub fn check_invariants(&self) {
         assert_eq!(
-            self.sent,
-            self.unfinished.values().filter(|&&is_sent| is_sent).count(),
+            [self.sent, self.pacing.unsaved()],
+            [self.unfinished.values().flatten().count(); 2],
             "a stage's sent tasks are miscounted"
         );
         assert!(self.map.nodes().all(|node| self.sinks.contains(&node)), "a stage's map names a node that is no sink");
@@ -446,6 +491,7 @@ mod tests {
         for serial in 0..25 {
             stage.add_result(
                 ctx.now(),
+                sample_node(1),
                 &ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() },
                 &LateTakers::default(),
             );
@@ -523,7 +569,7 @@ mod tests {
         (0..50).for_each(|_| stage.add_adopted(ctx.now(), &earlier));
         stage.before_sending(&mut ctx, 0, sample_node(1));
         let shape = ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() };
-        stage.add_result(ctx.now(), &shape, &LateTakers::default());
+        stage.add_result(ctx.now(), sample_node(1), &shape, &LateTakers::default());
         assert!(stage.plan_if_due(&mut ctx, &NodeSet::All));
         assert_eq!(stage.plan, StagePlan::Direct(earlier));
     }

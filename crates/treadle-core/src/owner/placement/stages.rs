@@ -49,10 +49,19 @@ impl Placement {
         }
     }
 
-    pub fn on_result_shape(&mut self, ctx: &mut Context, objects: &Objects, shape: &ResultShape, late: &LateTakers) {
+    pub fn on_result_shape(
+        &mut self,
+        ctx: &mut Context,
+        objects: &Objects,
+        maker: NodeId,
+        shape: &ResultShape,
+        late: &LateTakers,
+    ) {
         let Some(stage) = self.stages.get_mut(&shape.pieces) else { return };
-        let is_sample_complete = stage.add_result(ctx.now(), shape, late);
-        if stage.plan_if_due(ctx, self.demand.node_set()) {
+        let is_first = stage.expected_bytes(ctx.now()).is_none();
+        let is_sample_complete = stage.add_result(ctx.now(), maker, shape, late);
+        // The jobs that started with this one are about to settle their homes, and should know that it will yield to them.
+        if stage.plan_if_due(ctx, self.demand.node_set()) || (is_first && stage.is_large(ctx)) {
             self.declare_again(ctx, objects);
         }
         if is_sample_complete {
@@ -63,7 +72,9 @@ impl Placement {
     fn mark_laggards(&mut self, now: Time) {
         let laggards = || self.stages.values().filter_map(Stage::laggards);
         for class in self.classes.values_mut() {
-            let rest = |node| laggards().filter_map(|it| it.rest_ends_at(node)).max().filter(|&until| until > now);
+            let rest = |node| {
+                self.stages.values().filter_map(|it| it.rest_ends_at(now, node)).max().filter(|&until| until > now)
+            };
             let in_set = || class.nodes.iter().filter(|(_, it)| it.slots > 0 && !it.is_outside_set);
             let has_enough_others = 3 * in_set().filter(|(node, _)| rest(**node).is_some()).count() <= in_set().count();
             for (&node, capacity) in &mut class.nodes {
@@ -103,5 +114,13 @@ impl Placement {
         self.stages.extract_if(|_, stage| stage.is_over(now)).for_each(|(_, mut stage)| stage.end(ctx));
         self.stages.values_mut().for_each(|stage| stage.tick(ctx, self.demand.node_set()));
         self.plan_stages(ctx);
+        let mut has_held_back = false;
+        for pieces in Vec::from_iter(self.stages.keys().copied()) {
+            let mostly_sends = self.mostly_sends(&self.stages[&pieces]);
+            has_held_back |= self.stages.get_mut(&pieces).is_some_and(|stage| stage.pace_makers(now, mostly_sends));
+        }
+        if has_held_back {
+            self.mark_laggards(now);
+        }
     }
 }

@@ -12,7 +12,6 @@ use crate::protocol::labels::{LabelRequirement, NODE_ID_LABEL};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::replica_locations::ReplicaLocations;
-use crate::protocol::ring::Stretch;
 use crate::protocol::striping::{ResultShape, Striping};
 use crate::protocol::task::{Kind, Returns, Strategy, Template};
 
@@ -127,11 +126,12 @@ fn spread_tasks_keep_to_their_jobs_node_set() {
     for kind in [Kind::Function, Kind::Actor] {
         let mut scheduler = Scheduler::new(Strategy::Spread);
         Arc::make_mut(&mut scheduler.template).kind = kind;
-        let (nodes, home) = ([2, 3].map(sample_node), Stretch { start: 1, len: 2 });
+        let nodes = [2, 3].map(sample_node);
         scheduler.placement.demand.raise(&mut scheduler.ctx, u32::MAX.into(), Default::default());
-        scheduler
-            .placement
-            .on_node_set(&mut scheduler.ctx, NodeSet::Only { nodes: nodes.into(), home, spared: [].into() });
+        scheduler.placement.on_node_set(
+            &mut scheduler.ctx,
+            NodeSet::Only { nodes: nodes.into(), home: nodes.into(), spared: [].into() },
+        );
         assert_eq!(Set::from_iter(scheduler.place(100, &[])) == Set::from_iter(nodes), kind == Kind::Function);
     }
 }
@@ -229,7 +229,7 @@ fn the_reader_of_a_hot_index_starts_before_the_readers_that_were_submitted_earli
         objects.create(record, 40);
         objects.resolve(&mut ctx, record, RecordState::Stored(locations.clone()));
         let shape = ResultShape { pieces: 40, bytes: 1 << 20, large_pieces: [(15, 1 << 19)].into() };
-        placement.on_result_shape(&mut ctx, &objects, &shape, &Default::default());
+        placement.on_result_shape(&mut ctx, &objects, sample_node(1), &shape, &Default::default());
     }
     for index in 0..20 {
         let task = ReadyTask {

@@ -1,0 +1,77 @@
+# Large stages divide the cluster, and end together
+
+## The problem
+
+On 400 one-core machines the heavy night took 3.9 times its floor ([where the time went](runs/where-the-time-goes.md)). The job of 1 TB got machines only after the
+middle ones, and then used the grid, so 50 s were its second hop. The machines were idle for 49 s, and the small jobs took 25 to 105 s.
+
+## The options
+
+| | Design | Commit |
+|---|---|---|
+| a | Large stages get **disjoint homes** in proportion to their bytes, and push straight to every node of them. | Today's |
+| b | Every large stage pushes to **all nodes.** The makers go to the smaller stages first. | 9c3edff0, with `TREADLE_TRIAL=b` for the nodes |
+
+Each row is one run of a `quick` build on the same 400 machines, whose floor was 52 s. All had early versions of the outboxes, of quiet heartbeats and of paced reads,
+so they do not show what placement gains by itself. The 278 s before them were on another set.
+
+| Real machines | The night, s | Small jobs, s | MiB/s at the peak; packets for each MiB | Suspicions | The median node's peers |
+|---|---|---|---|---|---|
+| a, at 09e73b68 | **152.5** | 25 to 64 | 67; 34 | 567 | 399 |
+| b, at the same commit | 7 jobs failed or were unfinished at 175 | 22 to 86 | 55; 45 to 55 | 11,612 | 399 |
+| a, a little later | 2 jobs were unfinished at 165 | 17 to 56 | 67; 35 | 1,890 | 392 |
+
+**These machines pay for every peer.** Their tunnel sends a packet a second to each one that was lately contacted, and splits full packets when there are many. So b lost, though its
+readers would overlap the other jobs' maps. And a had as many peers as b, because its makers roamed. In the model, which prices no peer, the two were level on the quarter night: 131 and 132 s, against 134 before.
+
+### What a needed
+
+The model is `treadle-sim night heavy 400`, one run each. Each row includes those above it, and the last two have outboxes.
+
+| Change | Small jobs, s | Peers at 5 s; once the large stages run |
+|---|---|---|
+| Homes by bytes, and makers by the bytes that are left (09e73b68) | 5 of 31 had ended at 30 | 116; over 206 |
+| Homes meet exactly, and settle only once jobs stop arriving. Yielding stages keep to the same few nodes. | 16 to 49, and one over 55 | 110; 269 |
+| A home is a list of nodes, which an arrival only shortens | None had ended at 20 | 95; over 220 |
+| **Large stages make only at home. A job keeps its nodes while its results wait in outboxes. Large stages begin slowly.** | **14 to 27** | 76; 183 |
+
+In that last run 97% of the cores were busy from 30 to 80 s, the maps ended at about 85 s, and under 1% of the bytes had made a second hop by then.
+
+- **Homes that were stretches of the ring all shifted with each late job.** A job then had 190 tasks on 57 nodes, and 10% of its results on nodes that it had left. Every reader
+  had to fetch, behind the large stages' pushes. Homes that settled at different moments overlapped.
+- **The first large stage to show its size took the whole ring,** for a moment, which linked its makers to every node. It now grows as the others show theirs.
+- **A slow maker ran ahead of its own sending.** On real machines a few sent for 10 s after the rest had ended. `pacing.rs` gives a maker no task that it would save last. Its gain by itself was not measured.
+
+| The model on 100, without outboxes: seconds for seeds 0 and 1 | Before | Homes that are lists |
+|---|---|---|
+| Ten equal jobs: the last | 21.3, 22.4 | 21.0, 20.2 |
+| Mixed jobs: the mean | 8.4, 7.3 | 7.7, 7.0 |
+| One job | 3.5 | 3.5 |
+
+## The choice
+
+The code is in `node/sharing` (`homes`, `assignment`, `quotas`) and `owner/placement` (`sinks`, `pacing`, `late_readers`).
+
+- A stage is *large* from 32 GiB. A fixed size keeps the layout still while small jobs come and go.
+- Large stages divide the whole ring, and so do the others. A home's width follows its bytes to the power of 9/8, since a wide home pays more for each byte. That power is a guess.
+  No stage counts for under half the mean, which bounds how long it waits for a far larger one.
+- On over 128 nodes a large stage makes only at home, until no other job wants nodes. With over 240 sinks it still takes the grid, so a lone job of 1 TB on 400 machines is as it was.
+- Until a sixteenth is made, it uses an eighth of its home while its user's far smaller stages are at work on over a quarter of that home.
+- If up to 64 machines have many nodes each, the grid's columns are the machines, so the second hop crosses no network. Only a unit test shows that.
+
+**The grid for data stays.** A small stage that is alone on a large cluster would spend longer making links than making a second hop.
+
+**The price.** A middle job ends with the largest one, and not at half time. All large stages read at once at the end, when the network has nothing to do. A home cannot use
+the nodes of a job that ends early for anything but making. A demand now carries its sinks, which is up to 2 KB of gossip every 3 s.
+
+## Wrong guesses
+
+- We expected b to win once heartbeats no longer grew with a node's peers.
+- We let large stages' makers go wherever nodes were free, so that all would end together. That cost more in peers than it gained.
+- We moved a late reader whenever a helper could have been sent its inputs sooner. A helper really fetches them in small pieces from every maker's disk.
+
+## Measuring it again
+
+```sh
+cargo run --release -p treadle-sim night heavy 400    # about ten minutes on eight cores
+```
