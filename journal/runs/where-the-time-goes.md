@@ -79,3 +79,40 @@ The cause is not traced. The packets that carry no data grow with a node's peers
 
 The questions for 400 machines: with bounded background packets, does one hop still collapse? Do large stages end sooner on sets of their own or on all the machines,
 and what do outboxes add? One machine has no price for a packet, no slow hosts, and no delay for a first contact.
+
+Each row is one run of the `quick` build, with fresh seeds. Each letter is another set of machines, and a floor is that set's own. Packets are counted outside the tunnel, which adds its own.
+All the new parts ran together, so none of these rows shows what one gains by itself.
+
+| Set; floor, s | Commit | Run | Seconds | Small jobs, s | Sent, over the data; packets a MiB | Suspicions; hedges | Small tasks' p99, ms |
+|---|---|---|---|---|---|---|---|
+| A, 400; 52 | 37b32066 | Heavy, on [homes](../large-stages.md) | 153 | 25 to 64 | 1.12; 44 | 567; 48,226 | 1,052 |
+| A | 37b32066 | Heavy, on all machines | 2 jobs failed, and 5 were unfinished at 175 | 22 to 86 | ; 58 | 11,612; 86,337 | 2,105 |
+| A | bc408462 | Heavy | 2 jobs were unfinished at 165 | 17 to 56 | ; 45 | 1,890; 20,624 | 1,392 |
+| B, 400; 56 | 5b1231aa | **Heavy** | **148** | 18 to 36 | 1.07; 31 | 981; 27,339 | 330 |
+| B | 5b1231aa | **Stormy,** with its wave at 72 s | **7 large jobs were unfinished at 290** | 18 to 35 | ; 52 | 46,112; 45,953 | 1,865 |
+| C, 100; 58 | d9997d36 | Quarter, before rounds | 144 | 25 to 43 | 1.12; 53 | 7; 94 | 591 |
+| C | fc1d337a | **Quarter** | **111** | 19 to 37 | 1.07; 35 | 0; 1,243 | 294 |
+| C | ae0804a7 | Stormy, with its wave at 55 s | 163 | 16 to 23 | 1.33; 35 | 893, for ten lost machines; 2,357 | 498 |
+
+The quarter night began 9 s late on every machine, which is subtracted. A fourth run on A began 15 to 30 s late, and 8 of its jobs were unfinished 150 s later. The floors of B and C had 18 and 6 unfinished links, which does not move a median.
+At ae0804a7, ten equal jobs on C took 18.6 s, and one alone 6.5, 5.4 and 4.3 s. No earlier build ran those on C, so a loss for the lone job is not ruled out.
+
+**The heavy night is now 2.7 times its floor, and the quarter night 1.9.** They were 3.9 and 2.5.
+
+| Set B's heavy night | What runs | Idle |
+|---|---|---|
+| 0 to 20 s | The small jobs | 11% |
+| 20 to 95 s | The large jobs' maps, at 66 MiB/s for each machine, where bare TCP sends 120 | 3% |
+| 95 to 117 s | The middle jobs read. The largest job's 220 machines wait, while its driver's machine is never idle. | 55% |
+| 117 to 133 s | The largest job reads, at 250 to 310 MiB/s from each disk. The disks can give 2,500. | 40% |
+| 133 to 148 s | A few readers on slow machines | 75% |
+
+- **The tunnel itself sends a packet a second to each peer that was lately contacted.** Counting one machine's packets by size showed 370 a second of those, with 380 peers. No design that has many peers can avoid them.
+- **The driver is the next limit.** It used half of its core from 70 to 130 s, and its node and tunnel the rest. We did not profile it. Ending that wait would give about 20 s.
+- While maps run, the workers have 12% of a core, the node 20%, and the tunnel and the host the rest.
+
+**The stormy night on 400 is no better than before, and its middle jobs are worse:** six of eight were unfinished, where they once took 141 to 279 s on another set. From 120 s on, the mean machine
+sent under 17 MiB/s, in about 1,000 packets a second, and was half idle. Nodes gave up on peers 23,064 times, of which the lost machines explain 14,280 at most. They dropped 114,000 heartbeats.
+None of the 40 replacements had finished starting when the run ended. The drivers were waiting for reruns, with errors that were not final.
+
+We did not ask for 1,000 machines, since the night does not yet hold on 400.
