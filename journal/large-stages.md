@@ -75,6 +75,7 @@ slow cannot have its readers run by the nodes of a job that has ended. A demand 
 - We expected b to win once heartbeats no longer grew with a node's peers.
 - We let large stages' makers go wherever nodes were free, so that all would end together. That cost more in peers than it gained.
 - We moved a late reader whenever a helper could have been sent its inputs sooner. A helper really fetches them in small pieces from every maker's disk.
+  A more cautious form (000d98c4) was slower than [the earlier rule](stragglers.md) in the model, for a machine that falls to a tenth of its speed. So that rule stays, and now allows for hot readers.
 
 ## Measuring it again
 

@@ -59,8 +59,8 @@ So a job this short still takes twice its healthy time.
 A to E. F would bring a machine of a third of the speed within a quarter of the healthy time. But it also left out sinks that two jobs
 merely shared: one mixed night's mean rose from 7.0 to 7.7 s, and its bytes from 1.06 to 1.12 times the data.
 
-- Readers move only when most nodes have finished theirs, and only those that would end after 1.5 times the median's time, and twice as late as at a helper.
-  (The figures above had an earlier rule, which was for nodes of under half the median's speed.) Only unstarted readers move, so no task runs twice.
+- Readers move only when most nodes have finished theirs, from a node that needs twice the median's time both for each reader and for all.
+  It keeps as many as let it end with its helpers. Only unstarted readers move, so no task runs twice.
 - At most two sinks, and one more for each 32, are left out for 30 s, and never over a fifth. That bounds what a wrong verdict costs.
 
 **What is left.** A stage that goes through the grid gets only E. A slow driver's machine still slows its job. The model has no disk, and

@@ -184,7 +184,7 @@ impl Owner {
             Room(bytes) => placement.on_room(node, bytes),
             StageResult { shape, late } => {
                 tasks.on_result_shape(&shape);
-                placement.on_result_shape(ctx, objects, node, &shape, &late);
+                placement.on_result_shape(ctx, objects, &shape, &late);
             }
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
             Membership(states) => self.on_membership(node, states),

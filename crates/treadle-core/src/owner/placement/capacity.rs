@@ -55,10 +55,6 @@ pub(super) struct Reading {
 }
 
 impl Reading {
-    pub fn has_ended(self) -> bool {
-        self.ended_at.is_some()
-    }
-
     pub fn time(self, now: Time) -> Duration {
         self.ended_at.unwrap_or(now) - self.began_at
     }

@@ -22,8 +22,8 @@ use crate::protocol::resources::UNIT;
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, HOME_SETTLES_IN, LONGEST_PAUSE_IN_A_STAGE,
-    STRIPE_IS_LATE_AFTER, TICK, WAIT_FOR_MORE_SHAPES,
+    ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, HOME_SETTLES_IN, LONGEST_PAUSE_IN_A_STAGE, TICK,
+    WAIT_FOR_MORE_SHAPES,
 };
 use crate::{Map, Set};
 
@@ -70,7 +70,6 @@ pub(super) struct Stage {
     sizes: StageSizes,
     laggards: Laggards,
     first_shape_at: Option<Time>,
-    last_report: Option<(NodeId, Time)>,
     /// The nodes that should take stripes, and the map over all of them, whether they take stripes just now or not.
     sinks: Vec<NodeId>,
     map: Striping,
@@ -160,12 +159,10 @@ impl Stage {
     }
 
     /// Returns whether the laggards have been found afresh.
-    pub fn add_result(&mut self, now: Time, maker: NodeId, shape: &ResultShape, late: &LateTakers) -> bool {
+    pub fn add_result(&mut self, now: Time, shape: &ResultShape, late: &LateTakers) -> bool {
         self.first_shape_at.get_or_insert(now);
         self.sizes.add(shape);
-        // Results that were saved together had their stripes in the same batches, and so have only one thing to tell.
-        let is_repeat = |(last_maker, at)| last_maker == maker && now - at < STRIPE_IS_LATE_AFTER;
-        !self.last_report.replace((maker, now)).is_some_and(is_repeat) && self.laggards.add(now, late)
+        self.laggards.add(now, late)
     }
 
     pub fn laggards(&self) -> Option<&Laggards> {
@@ -491,7 +488,6 @@ mod tests {
         for serial in 0..25 {
             stage.add_result(
                 ctx.now(),
-                sample_node(1),
                 &ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() },
                 &LateTakers::default(),
             );
@@ -569,7 +565,7 @@ mod tests {
         (0..50).for_each(|_| stage.add_adopted(ctx.now(), &earlier));
         stage.before_sending(&mut ctx, 0, sample_node(1));
         let shape = ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() };
-        stage.add_result(ctx.now(), sample_node(1), &shape, &LateTakers::default());
+        stage.add_result(ctx.now(), &shape, &LateTakers::default());
         assert!(stage.plan_if_due(&mut ctx, &NodeSet::All));
         assert_eq!(stage.plan, StagePlan::Direct(earlier));
     }

@@ -49,17 +49,10 @@ impl Placement {
         }
     }
 
-    pub fn on_result_shape(
-        &mut self,
-        ctx: &mut Context,
-        objects: &Objects,
-        maker: NodeId,
-        shape: &ResultShape,
-        late: &LateTakers,
-    ) {
+    pub fn on_result_shape(&mut self, ctx: &mut Context, objects: &Objects, shape: &ResultShape, late: &LateTakers) {
         let Some(stage) = self.stages.get_mut(&shape.pieces) else { return };
         let is_first = stage.expected_bytes(ctx.now()).is_none();
-        let is_sample_complete = stage.add_result(ctx.now(), maker, shape, late);
+        let is_sample_complete = stage.add_result(ctx.now(), shape, late);
         // The jobs that started with this one are about to settle their homes, and should know that it will yield to them.
         if stage.plan_if_due(ctx, self.demand.node_set()) || (is_first && stage.is_large(ctx)) {
             self.declare_again(ctx, objects);

@@ -229,7 +229,7 @@ fn the_reader_of_a_hot_index_starts_before_the_readers_that_were_submitted_earli
         objects.create(record, 40);
         objects.resolve(&mut ctx, record, RecordState::Stored(locations.clone()));
         let shape = ResultShape { pieces: 40, bytes: 1 << 20, large_pieces: [(15, 1 << 19)].into() };
-        placement.on_result_shape(&mut ctx, &objects, sample_node(1), &shape, &Default::default());
+        placement.on_result_shape(&mut ctx, &objects, &shape, &Default::default());
     }
     for index in 0..20 {
         let task = ReadyTask {
