@@ -29,10 +29,6 @@ pub enum Hello {
         connection: Connection,
         to: Option<NodeId>,
     },
-    /// A further connection of another node's link to this one.
-    Strand {
-        of: LinkEnd,
-    },
     /// A driver. One that was attached before sends its id and the number of its earlier attachments.
     Driver {
         returning: Option<(OwnerId, u32)>,
@@ -60,6 +56,10 @@ pub enum Hello {
     /// A driver that has heard that its job was stopped, to the node that runs the job's command. The node ends that command.
     StoppedDriver {
         submission: JobId,
+    },
+    /// A further connection of another node's link to this one.
+    Strand {
+        of: LinkEnd,
     },
 }
 
