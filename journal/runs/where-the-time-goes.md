@@ -116,3 +116,16 @@ sent under 17 MiB/s, in about 1,000 packets a second, and was half idle. Nodes g
 None of the 40 replacements had finished starting when the run ended. The drivers were waiting for reruns, with errors that were not final.
 
 We did not ask for 1,000 machines, since the night does not yet hold on 400.
+
+## What rounds cost one machine
+
+Three runs of each in turn, with the `quick` build on 32 cores: d9997d36, and then 9581a0f6. A figure is each run's median.
+
+| | Before | After |
+|---|---|---|
+| The main job, embedded, s | 2.54, 2.20, 2.20 | 2.12, 2.26, 2.18 |
+| On 32 nodes, s | 3.41, 3.68, 3.28 | 2.52, 2.81, 2.74 |
+| Thousands of tasks a second | 176, 143, 158 | 152, 143, 157 |
+| Round trips a second | 1,924, 1,806, 1,939 | 1,778, 1,827, 1,816 |
+
+The floor drifted too, so on 32 nodes the job went only from 3.8 times its floor to 3.6.

@@ -263,12 +263,11 @@ pub(super) mod tests {
         let mut requests = jobs(&[2000; 5]);
         [1, 4].into_iter().for_each(|job| requests[job].data.has_stage = true);
         let homes =
-            |requests: &[Request]| [1, 4].map(|job| sorted(&shares(cluster(100, 1), requests.to_vec())[job].home));
+            |requests: &[Request]| [1, 4].map(|job| shares(cluster(100, 1), requests.to_vec())[job].home.clone());
         let narrow = homes(&requests);
-        assert!(narrow.iter().all(|home| home.len() == 20));
         [0, 2, 3].into_iter().for_each(|job| requests[job].arrived_at.0 += 1);
-        assert_eq!(homes(&requests), [0..50, 50..100].map(ids));
-        assert!(narrow.iter().zip(homes(&requests)).all(|(narrow, wide)| narrow.iter().all(|it| wide.contains(it))));
+        assert_eq!(homes(&requests).map(|home| sorted(&home)), [0..50, 50..100].map(ids));
+        assert_eq!(narrow, homes(&requests).map(|wide| wide[..20].to_vec()));
     }
 
     #[test]
