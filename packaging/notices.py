@@ -7,6 +7,8 @@ from typing import Any
 
 ROOT = Path(__file__).parent.parent
 NOTICE_FILES = ("LICENSE", "LICENCE", "COPYING", "COPYRIGHT", "NOTICE")
+# Copies of the Apache licence differ mostly in what follows this.
+END_OF_TERMS = "END OF TERMS AND CONDITIONS"
 
 
 def shipped_crates() -> list[dict[str, Any]]:
@@ -31,9 +33,11 @@ def notice(crate: dict[str, Any], given: dict[str, str] | None = None) -> str:
     parts = [f"==== {name}: {crate['license']} ===="]
     for file in files:
         if file.name.upper().startswith(NOTICE_FILES) and file.is_file():
-            text = file.read_text("utf-8")
-            parts.append(f"{file.name} is the same as {given[text]}, above." if text in given else text)
-            given.setdefault(text, f"{file.name} of {name}")
+            terms, end, rest = file.read_text("utf-8").partition(END_OF_TERMS)
+            words = " ".join(terms.split())
+            same = f"{file.name} {'begins like' if end else 'is the same as'} {given.get(words)}, above."
+            parts.append((same if words in given else terms + end) + rest)
+            given.setdefault(words, f"{file.name} of {name}")
     return "\n\n".join(parts)
 
 

@@ -97,7 +97,7 @@ All the new parts ran together, so none of these rows shows what one gains by it
 The quarter night began 9 s late on every machine, which is subtracted. A fourth run on A began 15 to 30 s late, and 8 of its jobs were unfinished 150 s later. The floors of B and C had 18 and 6 unfinished links, which does not move a median.
 At ae0804a7, ten equal jobs on C took 18.6 s, and one alone 6.5, 5.4 and 4.3 s. No earlier build ran those on C, so a loss for the lone job is not ruled out.
 
-**The heavy night is now 2.7 times its floor, and the quarter night 1.9.** They were 3.9 and 2.5.
+**The heavy night is now 2.7 times its floor, and the quarter night 1.9.** They were 3.9 and 2.5. All 41 digests of B's heavy night were right. Those of the other runs on 400 were not checked.
 
 | Set B's heavy night | What runs | Idle |
 |---|---|---|
