@@ -48,14 +48,17 @@ jobs were right in each. The later runs have [outboxes](outboxes.md) and homes b
 
 | Night, in seconds | Before those | With them |
 |---|---|---|
-| With room for all | 10.4 | 8.0 |
-| Overfull | 7.8 | 10.3 |
+| With room for all | 10.4 | 8.0, 7.2 |
+| Overfull | 7.8 | 10.3, 8.7 |
+| The same two, with 500 by 500 pieces | | 13.0; 13.5 |
 | Overfull, with maps that `put` their pieces | 14.8 | |
 | Overfull, with chains of three shuffles | 14.4 | |
 | The same, with one node killed | 31.6 | 17.4 |
 
+At d9997d36, before admission, six of the eight jobs failed in 22 s, and so did a small job beside them.
+
 A small job of 0.1 s ran beside each. Its median was 2 to 5 times that beside the overfull nights, and its slowest run 4 to 12 times. With room for all those were
-5 to 8 and 11 to 12 times. It never joins the line, so we take that to be the ten nodes and eight drivers that share the seven cores, but have not traced it.
+5 to 9 and 11 to 19 times. It never joins the line, so we take that to be the ten nodes and eight drivers that share the seven cores, but have not traced it.
 
 In the simulator, 261 nights of six to nine growing jobs ended with none failed and none stuck. Half of them lost one machine of ten.
 
@@ -69,6 +72,11 @@ In the simulator, 261 nights of six to nine growing jobs ended with none failed 
 
 - We first drew one sample from a stuck stage, and then trusted the running mean again. A stage whose first third was large got stuck a second time, on the same
   mistake, and would have been refused. It is now sampled each time.
+- We gave up the margins only when no job at all could go on. A service that held 5% and pinged an actor then kept a job of 82% waiting for ever, and so it did one whose
+  estimate was far too high, and one that replaced each of its objects by another. An independent tester found all three. Jobs that have little left to store no longer prevent
+  that step, and a job that waits runs a sample, after which its growth counts and not its results.
+- We held a new shuffle to two tasks until its first result, while other jobs waited. Four tasks that waited for each other never ended. The number now grows with time.
+- We told the seeded simulator's nodes that their unlimited disks had 16 MiB. One seed's job held more, and another job rightly waited for it.
 
 ## Measuring it again
 

@@ -75,3 +75,48 @@ def test_a_pipeline_that_is_larger_than_the_cluster_runs_beside_another_job():
     with connected_fleet(2, **SMALL_NODES) as fleet, driver(HOLDER.format(address=fleet.members[0].address)) as holder:
         holder.hear()
         assert treadle.get([total.remote(make.remote(number)) for number in range(200)]) == list(range(200))
+
+
+SERVICE = """
+import time
+treadle.init({address!r})
+refs = [treadle.put(bytes(2**20)) for _ in range({mib})]
+treadle.get(refs)
+say("up")
+while True:
+    time.sleep(treadle.get(treadle.remote(lambda: 0.2).remote()))
+"""
+
+
+@pytest.mark.parametrize("job", ["large", "skewed", "replacing"])
+def test_a_job_that_fits_beside_a_service_does_not_wait_for_it_to_end(job):
+    with (
+        connected_fleet(2, **SMALL_NODES) as fleet,
+        driver(SERVICE.format(address=fleet.members[0].address, mib=5)) as service,
+    ):
+        service.hear()
+        if job == "skewed":
+            skewed = treadle.remote(lambda number: time.sleep(0.01) or bytes(1000 if number else 4 * MIB))
+            refs = [skewed.remote(number) for number in range(300)]
+        else:
+            refs = [make.remote(number) for number in range(80 if job == "large" else 46)]
+        if job == "replacing":
+            treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+            step = treadle.remote(lambda part: time.sleep(0.05) or part[::-1])
+            refs = [step.remote(ref) for ref in refs]
+        assert all(treadle.get(treadle.remote(lambda part: len(part)).remote(ref), timeout=25) for ref in refs[::10])
+
+
+def test_tasks_of_unknown_size_that_wait_for_each_other_all_start_while_another_job_waits(gate):
+    waiter = HOLDER.replace("lambda: ", "lambda: __import__('time').sleep(0.1) or ")
+    with connected_fleet(2, **SMALL_NODES) as fleet:
+        address = fleet.members[0].address
+        with driver(SERVICE.format(address=address, mib=55)) as service:
+            service.hear()
+            with driver(waiter.format(address=address)):
+                eventually(lambda: "waits for room" in run("jobs", "--address", address))
+                rank = treadle.remote(num_returns=4, num_cpus=0)(lambda: gate.hold() or range(4))
+                rows = [rank.remote() for _ in range(4)]
+                gate.wait_for(4)
+                gate.open()
+                assert treadle.get([row[3] for row in rows]) == [3] * 4

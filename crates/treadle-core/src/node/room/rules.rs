@@ -51,7 +51,7 @@ pub(super) fn rule(capacity: u64, jobs: &[Applicant]) -> Vec<Standing> {
         (!place.is_admitted, place.turn, place.arrival, job)
     });
     court.admit(&line);
-    if line.iter().all(|&nth| court.standings[nth] != GO) {
+    if line.iter().all(|&nth| court.standings[nth] != GO || court.is_little(jobs[nth].need - jobs[nth].held)) {
         court.break_standstill(&line);
     }
     court.standings
@@ -117,37 +117,48 @@ impl Court<'_> {
         }
     }
 
-    /// No job is at work, so waiting would free nothing. One job goes on without the margins, or else one gives way.
+    /// No job that may go on has much left to store, so one that waits may go on without the margins, or else one gives way.
+    ///
+    /// Those that go on may be reading, and about to end or to add a stage, or may be services that never end. The margins
+    /// are kept for their sake, except from a job of over half of the room, which the margins do not protect anyway.
     fn break_standstill(&mut self, line: &[usize]) {
         let jobs = self.jobs;
-        let mut holders = Vec::from_iter(line.iter().copied().filter(|&nth| !self.is_little(jobs[nth].held)));
+        let (going, waiting): (Vec<usize>, Vec<usize>) = line.iter().partition(|&&nth| self.standings[nth] == GO);
+        let mut holders = Vec::from_iter(waiting.iter().copied().filter(|&nth| !self.is_little(jobs[nth].held)));
         holders.sort_by_key(|&nth| Reverse(jobs[nth].held));
         let mut candidates = Vec::from_iter(holders.iter().copied().filter(|&nth| self.standings[nth] == WAIT));
         if candidates.is_empty() {
-            candidates.extend(line.iter().find(|&&nth| self.standings[nth] == WAIT));
+            candidates.extend(waiting.iter().find(|&&nth| self.standings[nth] == WAIT));
         }
-        let all_held: u64 = line.iter().map(|&nth| jobs[nth].held).sum();
-        let room_for = |nth: usize| self.room().saturating_sub(all_held - jobs[nth].held);
+        let held_by_waiting: u64 = waiting.iter().map(|&nth| jobs[nth].held).sum();
         // A job that is larger than the cluster may yet drop its first results, as a pipeline does.
         let is_oversize = |nth: usize| jobs[nth].need > self.capacity;
-        // Only the stores can tell whether a job that has the cluster to itself fits.
-        let is_alone = |nth: usize| self.is_little(self.idle_bytes) && holders.iter().all(|&it| it == nth);
         let first = |test: &dyn Fn(usize) -> bool| candidates.iter().copied().find(|&nth| test(nth));
-        let runner = first(&|nth| jobs[nth].need <= room_for(nth))
-            .or_else(|| first(&|nth| is_alone(nth) || (is_oversize(nth) && jobs[nth].held < room_for(nth))));
-        if let Some(nth) = runner {
-            self.standings[nth] = GO;
-        } else if holders.iter().all(|&nth| jobs[nth].activity == Activity::Blocked) {
-            let newest = holders.iter().copied().max_by_key(|&nth| (jobs[nth].place.arrival, jobs[nth].job));
-            let loser = first(&is_oversize).map(|nth| (nth, Impasse::TooLarge)).or(match holders[..] {
-                [_, _, ..] => newest.map(|nth| (nth, Impasse::Deadlock)),
-                // A holder that is no candidate is stuck already.
-                [only] if !candidates.contains(&only) => None,
-                _ => candidates.first().map(|&nth| (nth, Impasse::IdleHolders)),
-            });
-            if let Some((nth, impasse)) = loser.filter(|&(nth, _)| self.standings[nth] == WAIT) {
-                self.standings[nth] = Standing::InLine(Ruling::Stuck(impasse));
+        let runner_beside = |taken: u64| {
+            let room_for = |nth: usize| self.room().saturating_sub(taken + held_by_waiting - jobs[nth].held);
+            // Only the stores can tell whether a job that has the cluster to itself fits.
+            let is_alone = |nth: usize| self.is_little(self.idle_bytes + taken) && holders.iter().all(|&it| it == nth);
+            first(&|nth| jobs[nth].need <= room_for(nth))
+                .or_else(|| first(&|nth| is_alone(nth) || (is_oversize(nth) && jobs[nth].held < room_for(nth))))
+        };
+        let runner = runner_beside(going.iter().map(|&nth| jobs[nth].need).sum());
+        let decision = match runner.filter(|&nth| going.is_empty() || jobs[nth].need > self.capacity / 2) {
+            Some(nth) => Some((nth, Ruling::Go)),
+            None if runner_beside(0).is_some() => None,
+            None if holders.iter().any(|&nth| jobs[nth].activity != Activity::Blocked) => None,
+            None => {
+                let newest = holders.iter().copied().max_by_key(|&nth| (jobs[nth].place.arrival, jobs[nth].job));
+                let loser = first(&is_oversize).map(|nth| (nth, Impasse::TooLarge)).or(match holders[..] {
+                    [_, _, ..] => newest.map(|nth| (nth, Impasse::Deadlock)),
+                    // A holder that is no candidate is stuck already.
+                    [only] if !candidates.contains(&only) => None,
+                    _ => candidates.first().map(|&nth| (nth, Impasse::IdleHolders)),
+                });
+                loser.map(|(nth, impasse)| (nth, Ruling::Stuck(impasse)))
             }
+        };
+        if let Some((nth, ruling)) = decision.filter(|&(nth, _)| self.standings[nth] == WAIT) {
+            self.standings[nth] = Standing::InLine(ruling);
         }
     }
 }
@@ -211,6 +222,14 @@ mod tests {
     fn of_jobs_that_wait_for_each_other_the_newest_gives_way_unless_one_is_too_large_anyway() {
         assert_eq!(rule(CAPACITY, &jobs(&[(400, 700), (400, 700), (0, 100)])), [WAIT, stuck(Impasse::Deadlock), WAIT]);
         assert_eq!(rule(CAPACITY, &jobs(&[(540, 2000), (400, 700)])), [stuck(Impasse::TooLarge), WAIT]);
+    }
+
+    #[test]
+    fn a_service_that_holds_a_little_for_ever_neither_stops_a_large_job_nor_hides_a_deadlock() {
+        assert_eq!(rule(CAPACITY, &jobs(&[(50, 50), (0, 820)])), [GO, GO]);
+        assert_eq!(rule(CAPACITY, &jobs(&[(50, 50), (5, 9000)])), [GO, GO]);
+        assert_eq!(rule(CAPACITY, &jobs(&[(50, 50), (400, 700), (400, 700)])), [GO, WAIT, stuck(Impasse::Deadlock)]);
+        assert_eq!(rule(CAPACITY, &jobs(&[(300, 300), (300, 600), (300, 600)])), [GO, WAIT, WAIT]);
     }
 
     /// The jobs arrive together, hold every stage until they end, and reveal each stage only when the last is done.

@@ -38,6 +38,8 @@ use crate::protocol::timing::{
 
 /// A process or a stage that needs less than one part in this many of the stores is not worth a message, or a wait.
 const NEGLIGIBLE_ONE_IN: u64 = 256;
+/// The sample of a job that only waits takes about one part in this many of the cluster's room.
+const SAMPLE_ONE_IN: u64 = 128;
 /// The node is told at once of a need that has grown by one part in this many. Other changes wait for the tick.
 const URGENT_ONE_IN: u64 = 8;
 
@@ -250,16 +252,30 @@ impl RoomGate {
     /// Returns the held tasks that are to be queued again. A sample is drawn only at a tick, when the whole stage is held.
     pub fn take_released(&mut self, ctx: &Context, is_tick: bool) -> Vec<u64> {
         let (is_closed, is_crowded) = (self.is_closed(), self.verdict.is_crowded);
-        let is_refusal_near = is_tick && (self.stuck_since.is_some() || self.too_large.is_some());
+        let sample_bytes = self.bytes_for_sample(ctx.now()).filter(|_| is_tick);
         let mut released = Vec::new();
         for stage in self.stages.values_mut().filter(|stage| stage.held_tasks() > 0) {
+            if is_tick {
+                stage.add_scouts();
+            }
             if !((is_closed || is_crowded) && must_wait(ctx, stage, is_closed)) || stage.has_room_for_scout() {
                 released.extend(stage.release_all());
-            } else if is_refusal_near {
-                released.extend(stage.release_sample());
+            } else if let Some(most_bytes) = sample_bytes {
+                released.extend(stage.release_sample(self.last_held.0, most_bytes));
             }
         }
         released
+    }
+
+    /// How much a sample may take, if the estimate must be put to the test. Many jobs may wait, so one that is not about to
+    /// be refused takes little, and only once it has waited for long or is likely to.
+    fn bytes_for_sample(&self, now: Time) -> Option<u64> {
+        if self.stuck_since.is_some() || self.too_large.is_some() {
+            return Some(u64::MAX);
+        }
+        let (waited, capacity) = (now - self.wait?.0, self.verdict.capacity);
+        let is_due = waited >= if self.verdict.need > capacity / 2 { MENTION_WAIT_AFTER } else { MENTION_WAIT_EVERY };
+        is_due.then_some(capacity / SAMPLE_ONE_IN)
     }
 
     /// Returns the held tasks that must fail, with their error.

@@ -8,9 +8,11 @@ use crate::Set;
 use crate::protocol::striping::STRIPE_FROM_PIECES;
 use crate::protocol::task::Template;
 
-/// While jobs wait for room, a shuffle runs only this many tasks until the first has shown the size of a result.
+/// While jobs wait for room, a shuffle runs only this many tasks until the first has shown the size of a result. The tasks may
+/// be slow, or wait for each other, so that number about doubles each second.
 const SCOUTS: usize = 2;
-/// Before a stage is refused, this many of its tasks are run, from all over it. Its first results may be its largest.
+/// Before a stage is refused or kept waiting for long, up to this many of its tasks are run, from all over it. Its first results
+/// may be its largest, and its results may be dropped or take the place of its inputs.
 const SAMPLE: usize = 8;
 
 #[derive(Debug)]
@@ -30,12 +32,15 @@ pub(super) struct Stage {
     passes: Set<u64>,
     /// The number and the total size of the sample's results so far. It is forgotten when the stage goes on.
     sample: Option<(u64, u64)>,
+    /// What the owner held when the first sample was drawn, and what the stage had made.
+    before_sample: Option<(u64, u64)>,
+    scouts: usize,
 }
 
 impl Stage {
     pub fn new(template: Arc<Template>) -> Self {
         let (ready, made, smallest, measured, foretold, held, passes, sample) = Default::default();
-        Self { template, ready, made, smallest, measured, foretold, held, passes, sample }
+        Self { template, ready, made, smallest, measured, foretold, held, passes, sample, before_sample: None, scouts: SCOUTS }
     }
 
     pub fn add_task(&mut self) {
@@ -78,16 +83,23 @@ impl Stage {
         self.smallest.unwrap_or(0)
     }
 
-    fn expected_bytes(&self) -> u64 {
+    fn mean_result(&self) -> u64 {
         let (results, bytes) = self.measured;
-        let mean = bytes.checked_div(results).or(self.foretold).unwrap_or(self.smallest_result());
-        mean.saturating_mul(self.ready)
+        bytes.checked_div(results).or(self.foretold).unwrap_or(self.smallest_result())
     }
 
-    /// What the remaining tasks will add to an owner that holds this much. If most of the stage's results have been dropped
-    /// already, the stage is part of a pipeline, and the rest will not pile up either.
+    fn expected_bytes(&self) -> u64 {
+        self.mean_result().saturating_mul(self.ready)
+    }
+
+    /// What the remaining tasks will add to an owner that holds this much. If the owner has grown by much less than the stage
+    /// has made, since it began or since its first sample, the stage is part of a pipeline, and the rest will not pile up either.
     pub fn bytes_to_come(&self, held: u64) -> u64 {
-        if held < self.made / 2 { self.expected_bytes().min(held) } else { self.expected_bytes() }
+        let growth_in_pipeline = |(held_before, made_before): (u64, u64)| {
+            Some(held.saturating_sub(held_before)).filter(|&growth| growth < (self.made - made_before) / 2)
+        };
+        let growth = self.before_sample.into_iter().chain([(0, 0)]).find_map(growth_in_pipeline);
+        self.expected_bytes().min(growth.unwrap_or(u64::MAX))
     }
 
     pub fn is_larger_than(&self, bytes: u64) -> bool {
@@ -100,7 +112,14 @@ impl Stage {
     }
 
     pub fn has_room_for_scout(&self) -> bool {
-        self.is_blind() && self.passes.len() < SCOUTS
+        self.is_blind() && self.passes.len() < self.scouts
+    }
+
+    /// Call this at each tick at which tasks are held.
+    pub fn add_scouts(&mut self) {
+        if self.is_blind() {
+            self.scouts = self.scouts.saturating_add(self.scouts.div_ceil(5));
+        }
     }
 
     /// Holds the task, unless it has a pass or can be a scout. Returns whether it may be sent.
@@ -134,11 +153,14 @@ impl Stage {
     }
 
     /// Releases tasks from all over the stage, unless that has been done. The estimate then rests on them and on later ones.
-    pub fn release_sample(&mut self) -> Vec<u64> {
+    /// They are expected to take no more than `most_bytes`, unless a single one does.
+    pub fn release_sample(&mut self, held_bytes: u64, most_bytes: u64) -> Vec<u64> {
         if self.held.is_empty() || self.is_blind() || self.sample.is_some() {
             return Vec::new();
         }
-        let sample = Vec::from_iter(self.held.iter().rev().step_by(self.held.len().div_ceil(SAMPLE)).copied());
+        self.before_sample.get_or_insert((held_bytes, self.made));
+        let count = (most_bytes / self.mean_result().max(1)).clamp(1, SAMPLE as u64) as usize;
+        let sample = Vec::from_iter(self.held.iter().rev().step_by(self.held.len().div_ceil(count)).copied());
         sample.iter().for_each(|serial| _ = self.held.remove(serial));
         (self.passes, self.sample) = (sample.iter().copied().collect(), Some((0, 0)));
         sample
