@@ -40,7 +40,19 @@ pub(super) struct Stage {
 impl Stage {
     pub fn new(template: Arc<Template>) -> Self {
         let (ready, made, smallest, measured, foretold, held, passes, sample) = Default::default();
-        Self { template, ready, made, smallest, measured, foretold, held, passes, sample, before_sample: None, scouts: SCOUTS }
+        Self {
+            template,
+            ready,
+            made,
+            smallest,
+            measured,
+            foretold,
+            held,
+            passes,
+            sample,
+            before_sample: None,
+            scouts: SCOUTS,
+        }
     }
 
     pub fn add_task(&mut self) {
