@@ -530,6 +530,8 @@ pub const SCALER_COUNTS_FOR: Duration = Duration::from_secs(60);
 pub const JOB_IS_IDLE_AFTER: Duration = Duration::from_secs(15);
 /// So is a job whose tasks are running, if none has ended for this long.
 pub const HUNG_JOB_IS_IDLE_AFTER: Duration = Duration::from_secs(3600);
+/// A job that may go on, and has stored nothing for this long, claims room only for the tasks that it has sent.
+pub const UNUSED_ROOM_LAPSES_AFTER: Duration = Duration::from_secs(60);
 /// How long a job waits for room that idle jobs hold, or that only silent or further nodes could give.
 pub const WAIT_FOR_IDLE_JOBS: Duration = Duration::from_secs(180);
 /// How long jobs wait for each other's room before the newest gives way. Any stale claim has been corrected by then.

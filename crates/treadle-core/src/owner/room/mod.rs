@@ -32,7 +32,7 @@ use crate::protocol::striping::ResultShape;
 use crate::protocol::task::{Strategy, Template};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    HUNG_JOB_IS_IDLE_AFTER, JOB_IS_IDLE_AFTER, MENTION_WAIT_AFTER, MENTION_WAIT_EVERY, TOO_LARGE_AFTER,
+    HUNG_JOB_IS_IDLE_AFTER, JOB_IS_IDLE_AFTER, MENTION_WAIT_AFTER, MENTION_WAIT_EVERY, TOO_LARGE_AFTER, UNUSED_ROOM_LAPSES_AFTER,
     WAIT_FOR_IDLE_JOBS,
 };
 
@@ -51,8 +51,8 @@ pub struct Workload {
     /// A number that changes whenever a task is submitted or ends.
     pub task_changes: u64,
     pub has_attempts: bool,
-    /// Whether any attempt is neither an actor's call nor blocked in `get` or `wait`.
-    pub has_running_tasks: bool,
+    /// The attempts that are neither actors' calls nor blocked in `get` or `wait`.
+    pub placed_tasks: u64,
 }
 
 #[derive(Debug, Default)]
@@ -69,6 +69,8 @@ pub struct RoomGate {
     /// The latest `task_changes` and bytes held, each with when it last changed.
     last_task_change: (u64, Time),
     last_held: (u64, Time),
+    /// When the job was last let go on.
+    opened_at: Time,
     /// Since when the node has ruled the job stuck, while it has freed nothing.
     stuck_since: Option<Time>,
     /// The job has been stuck, so it counts on the room that its stages free as they read their inputs. That comes in steps
@@ -147,6 +149,7 @@ impl RoomGate {
     /// Returns the templates of the stages that have just been stopped.
     pub fn on_verdict(&mut self, ctx: &Context, verdict: RoomVerdict) -> Vec<Arc<Template>> {
         let was_closed = self.is_closed();
+        self.opened_at = if was_closed { ctx.now() } else { self.opened_at };
         let is_stuck = matches!(verdict.ruling, Ruling::Stuck(_));
         self.stuck_since = self.stuck_since.filter(|_| verdict.ruling == self.verdict.ruling).or(Some(ctx.now()));
         (self.stuck_since, self.verdict, self.has_news) = (self.stuck_since.filter(|_| is_stuck), verdict, true);
@@ -188,11 +191,14 @@ impl RoomGate {
         }
         let held_in_workers = if ctx.is_driver() { objects.standby().stored_bytes() } else { 0 };
         let held = (self.holdings.bytes(objects) + held_in_workers).saturating_sub(workload.yielding_bytes);
-        let to_come = self.stages.values().map(|stage| stage.bytes_to_come(held)).fold(0, u64::saturating_add);
+        let activity = self.activity(ctx.now(), workload, held);
+        // The tasks may be waiting for CPUs or GPUs that are held by a job which waits for this one's room.
+        let has_lapsed = !self.is_closed() && ctx.now() - self.last_held.1.max(self.opened_at) >= UNUSED_ROOM_LAPSES_AFTER;
+        let most_tasks = if has_lapsed { workload.placed_tasks } else { u64::MAX };
+        let to_come = self.stages.values().map(|it| it.bytes_to_come(held, most_tasks)).fold(0, u64::saturating_add);
         self.counts_on_inputs = to_come > 0 && (self.counts_on_inputs || self.stuck_since.is_some());
         let to_go = if self.counts_on_inputs { self.holdings.bytes_being_read().min(to_come) / 4 * 3 } else { 0 };
         let need = held.saturating_add(to_come - to_go);
-        let activity = self.activity(ctx.now(), workload, held);
         let is_worth_telling = need > negligible_bytes(ctx) || (self.verdict.is_crowded && ctx.is_driver());
         let has_changed = match &self.reported {
             None => is_worth_telling,
@@ -222,7 +228,7 @@ impl RoomGate {
             self.last_held = (held, now);
         }
         // A job that polls an actor, or keeps a service running, ends tasks for ever without coming nearer to its room.
-        let may_free_room = workload.has_running_tasks && now - self.last_held.1 < WAIT_FOR_IDLE_JOBS;
+        let may_free_room = workload.placed_tasks > 0 && now - self.last_held.1 < WAIT_FOR_IDLE_JOBS;
         let quiet_for = now - self.last_task_change.1.max(self.last_held.1);
         match self.is_closed() && self.has_held_tasks() {
             true if may_free_room => Activity::Working,

@@ -106,12 +106,12 @@ impl Stage {
 
     /// What the remaining tasks will add to an owner that holds this much. If the owner has grown by much less than the stage
     /// has made, since it began or since its first sample, the stage is part of a pipeline, and the rest will not pile up either.
-    pub fn bytes_to_come(&self, held: u64) -> u64 {
+    pub fn bytes_to_come(&self, held: u64, most_tasks: u64) -> u64 {
         let growth_in_pipeline = |(held_before, made_before): (u64, u64)| {
             Some(held.saturating_sub(held_before)).filter(|&growth| growth < (self.made - made_before) / 2)
         };
         let growth = self.before_sample.into_iter().chain([(0, 0)]).find_map(growth_in_pipeline);
-        self.expected_bytes().min(growth.unwrap_or(u64::MAX))
+        self.mean_result().saturating_mul(self.ready.min(most_tasks)).min(growth.unwrap_or(u64::MAX))
     }
 
     pub fn is_larger_than(&self, bytes: u64) -> bool {

@@ -91,7 +91,7 @@ impl Tasks {
             yielding_bytes: 2 * self.held.stored_bytes(),
             task_changes: self.counter.changes(),
             has_attempts: self.in_flight.nodes().next().is_some(),
-            has_running_tasks: self.room.needs_ticks() && placement.placed_count() > 0,
+            placed_tasks: if self.room.needs_ticks() { placement.placed_count() as u64 } else { 0 },
         };
         self.room.report(ctx, objects, workload, is_tick);
         if is_tick {
@@ -99,7 +99,7 @@ impl Tasks {
             if self.room.is_crowded() {
                 self.kept_stages.give_way(ctx.now(), objects);
             }
-            let at_once = self.room.may_be_too_large().then(|| self.least_needed_at_once(objects));
+            let at_once = self.room.may_be_too_large().then(|| self.least_needed_at_once(ctx, objects));
             self.room.note_needed_at_once(ctx.now(), at_once);
             self.room.mention_wait(ctx);
         }
@@ -121,9 +121,9 @@ impl Tasks {
     }
 
     /// What the records in the longest list of inputs will take together, if the pending ones are as small as any of their
-    /// stage has been. A record counts only if the list's tasks read most of it.
-    fn least_needed_at_once(&self, objects: &Objects) -> u64 {
-        let Some((records, readers)) = self.input_lists.longest_in_use() else { return 0 };
+    /// stage has been. A record counts only if the list's tasks read all of it, since its other pieces may be dropped.
+    fn least_needed_at_once(&self, ctx: &Context, objects: &Objects) -> u64 {
+        let Some((records, read)) = self.input_lists.longest_in_use(ctx, &self.table) else { return 0 };
         let bytes = |id: RecordId| {
             let (pieces, bytes) = match (objects.get(id)?.locations(), self.table.get(id)) {
                 (Some(locations), _) => (locations.pieces, bytes_with_copies(locations)),
@@ -132,7 +132,7 @@ impl Tasks {
                     (template.returns.pieces(), self.room.smallest_result_of(template))
                 }
             };
-            (2 * readers > pieces as usize).then_some(bytes)
+            (read.len() >= pieces as usize).then_some(bytes)
         };
         Set::from_iter(records.iter().copied()).into_iter().filter_map(bytes).sum()
     }

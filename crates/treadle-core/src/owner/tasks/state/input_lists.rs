@@ -122,10 +122,17 @@ impl InputLists {
         &self.all[&id].records
     }
 
-    /// The records of the longest list that unfinished tasks use, and the number of its users.
-    pub fn longest_in_use(&self) -> Option<(&[RecordId], usize)> {
-        let in_use = self.all.values().filter(|list| list.users > 0);
-        in_use.max_by_key(|list| list.records.len()).map(|list| (&list.records[..], list.users))
+    /// The records of the longest list that unfinished tasks use, and the indices that those read of every record.
+    pub fn longest_in_use(&self, ctx: &Context, table: &TaskTable) -> Option<(&[RecordId], Set<u32>)> {
+        let (&id, list) = self.all.iter().filter(|(_, it)| it.users > 0).max_by_key(|(_, it)| it.records.len())?;
+        let index_of = |&serial: &u64| {
+            let task = table.get(ctx.own_record(serial)).filter(|task| task.is_unfinished())?;
+            match task.dependencies()?.inputs {
+                Some((its_list, InputIndices::Same(index))) if its_list == id => Some(index),
+                _ => None,
+            }
+        };
+        Some((&list.records[..], list.tasks.iter().filter_map(index_of).collect()))
     }
 
     /// The part of a list's memory that is due to each task that names it.
