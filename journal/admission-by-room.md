@@ -60,6 +60,8 @@ At d9997d36, before admission, six of the eight jobs failed in 22 s, and so did 
 A small job of 0.1 s ran beside each. Its median was 2 to 5 times that beside the overfull nights, and its slowest run 4 to 12 times. With room for all those were
 5 to 9 and 11 to 19 times. It never joins the line, so we take that to be the ten nodes and eight drivers that share the seven cores, but have not traced it.
 
+On 400 real machines, no job of the heavy night or of the stormy night reported a wait, which it does after 2 s. Neither was timed without admission alone.
+
 In the simulator, 261 nights of six to nine growing jobs ended with none failed and none stuck. Half of them lost one machine of ten.
 
 ## The price
