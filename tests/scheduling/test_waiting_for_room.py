@@ -21,7 +21,8 @@ SMALL_NODES = {"cpus": 1, "object_store_memory": "20MiB", "spill_limit": "80MiB"
 
 HOLDER = """
 treadle.init({address!r})
-refs = [treadle.remote(lambda: bytes(2**20)).remote() for _ in range(60)]
+make = treadle.remote(lambda: bytes(2**20))
+refs = [make.remote() for _ in range(60)]
 treadle.wait(refs, num_returns=len(refs), fetch_local=False)
 say(treadle.get_runtime_context().get_job_id())
 input()

@@ -32,8 +32,8 @@ use crate::protocol::striping::ResultShape;
 use crate::protocol::task::{Strategy, Template};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    HUNG_JOB_IS_IDLE_AFTER, JOB_IS_IDLE_AFTER, MENTION_WAIT_AFTER, MENTION_WAIT_EVERY, TOO_LARGE_AFTER, UNUSED_ROOM_LAPSES_AFTER,
-    WAIT_FOR_IDLE_JOBS,
+    HUNG_JOB_IS_IDLE_AFTER, JOB_IS_IDLE_AFTER, MENTION_WAIT_AFTER, MENTION_WAIT_EVERY, TOO_LARGE_AFTER,
+    UNUSED_ROOM_LAPSES_AFTER, WAIT_FOR_IDLE_JOBS,
 };
 
 /// A process or a stage that needs less than one part in this many of the stores is not worth a message, or a wait.
@@ -193,7 +193,8 @@ impl RoomGate {
         let held = (self.holdings.bytes(objects) + held_in_workers).saturating_sub(workload.yielding_bytes);
         let activity = self.activity(ctx.now(), workload, held);
         // The tasks may be waiting for CPUs or GPUs that are held by a job which waits for this one's room.
-        let has_lapsed = !self.is_closed() && ctx.now() - self.last_held.1.max(self.opened_at) >= UNUSED_ROOM_LAPSES_AFTER;
+        let has_lapsed =
+            !self.is_closed() && ctx.now() - self.last_held.1.max(self.opened_at) >= UNUSED_ROOM_LAPSES_AFTER;
         let most_tasks = if has_lapsed { workload.placed_tasks } else { u64::MAX };
         let to_come = self.stages.values().map(|it| it.bytes_to_come(held, most_tasks)).fold(0, u64::saturating_add);
         self.counts_on_inputs = to_come > 0 && (self.counts_on_inputs || self.stuck_since.is_some());
