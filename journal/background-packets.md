@@ -83,6 +83,18 @@ machines can delay by seconds. For the same reason, a stall before a link's firs
 - Neighbours that answered through a relay counted as answering. A nearly isolated node then waited 8 s before each search, and gave up on a healthy peer.
 - Watching only the doubted makes the sample of local health look like isolation after a wave. The trusted count as answering there.
 
+## After a wave on 400 machines, it did not stay quiet
+
+A tenth of the machines vanished in one run of 5b1231aa. For the next 170 s the mean node sent about 900 packets a second with little data, and seven jobs never ended.
+
+- **Counted.** The median node gave up 59 times, where 43 machines were lost. 21 nodes dropped heartbeats, up to 26,508, which means a core loop that was stuck for over 2 s or a full socket.
+  One of them was 61% idle at the time. Single nodes gave up on as many as 778 peers. Living nodes were listed as silent 1,442 times, 355 different ones, in nearly every 10 s. Only 181 of those listings were of the 21.
+- **Inferred.** So a few stalled nodes accused healthy ones. Three listings within 4 s end *every* node's trust, whoever made them, and each node then probes all its co-holders. That would explain the packets, and it
+  adds to the stalls. Each listing can also change who is absent, which starts a newcomer's catching up afresh. None of the 40 replacements finished it.
+- **Not known:** what stalled those 21 nodes.
+
+The next steps are to find that out, to keep a node from listing others while its own neighbours do not answer, and to count a listing towards a wave only if it has not been refuted a second later.
+
 ## What is left
 
 A driver's node probes each node that its job uses every 2 s, unless the two have just exchanged something. That is up to 200 probes a second on 400 nodes, or four a second for each link

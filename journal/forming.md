@@ -74,7 +74,7 @@ A silent node stayed watched for the hour until it expired. Each watcher probed 
 to it, and ticked at the busy rate. Every replacement watched all the silent nodes too, in order to catch up.
 
 A node that is listed as silent, and has made no round trip for 30 s, has now *vanished* (`node/cluster/dormancy.rs`). Every 10 s a watcher looks for one of those for 2 s, with
-probes and a search for a relay. The others are *dormant*: the router drops their frames, and they keep no timer punctual. The two that were lost last are still pinged.
+probes and a search for a relay. The others are *dormant*: the router drops their frames, and they keep no timer punctual. The one that was lost last is still pinged.
 
 That alone passed a simulation of 25 nodes, and then **100 real ones still used 4.4 times the CPU** after 60 replacements. With a grid, the search revived itself. A relay's
 heartbeats counted as the vanished node's own, each relay began to watch whomever it was asked about, and the sample that tests for isolation then drew more of the

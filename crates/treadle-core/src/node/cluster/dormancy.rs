@@ -1,7 +1,7 @@
 //! Keeps the cost of vanished machines from growing with their number.
 //!
 //! A node has *vanished* once it is listed as silent and it has made no round trip with this node for [`VANISHED_AFTER`]. The vanished
-//! take turns to be looked for. The others are *dormant*: they are sent no frames, and only those lost last are pinged. They stay
+//! take turns to be looked for. The others are *dormant*: they are sent no frames, and only the one lost last is pinged. They stay
 //! given up on, so no deadline depends on this.
 //!
 //! A sign of life from one wakes them all, since a partition may have ended. One that is listed as running again wakes too. A node
@@ -16,8 +16,8 @@ use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{LOOK_FOR_A_VANISHED_NODE_FOR, SEARCH_FOR_LOST_NODES_EVERY, VANISHED_AFTER};
 
-/// These do not take turns, because after many losses the end of a partition would then be noticed late.
-const PINGED: usize = 2;
+/// How many are pinged. They do not take turns, because after many losses the end of a partition would then be noticed late.
+const PINGED: usize = 1;
 
 #[derive(Debug, Default)]
 pub(super) struct Dormancy {
