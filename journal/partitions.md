@@ -64,10 +64,25 @@ shuffle of distinct pairs and then a count, so no group need fit in a task.
 The whole nightly job went from 61 CPU seconds to 41 to 47, beside 23 to 26 for DuckDB. The sort went from 95 to 48 to 61, though its stores grew
 from 2 GiB to 10 at the same time. DuckDB took 29 to 32. Aiming at pieces of 8, 32 and 128 KiB gave 41 to 43, 42 to 49 and 45.
 
+## Against the limits
+
+These are from a release build on eight cores of a quiet machine, with the first version (a7367765) and this one in turn, six runs each. The nightly job
+went from 7.5 s (6.5 to 9.0) to 4.4 (3.5 to 5.3), and the sort from 10.4 (9.5 to 19.3) to 7.6 (6.8 to 8.7). The machine drifted: the other engines ran in only one
+round each, and DuckDB's was that of our two best runs.
+
+| | Limit | Found |
+|---|---|---|
+| The nightly job, times as fast as the best other distributed engine, Daft | 2.5 | 3.1, and 2.5 for our worst run against its best |
+| Over DuckDB's time | 1.2 | 1.24 (1.0 to 1.5): **missed** narrowly. It is 1.5 if DuckDB may leave its files out of order. |
+| The sort, times as fast as the best other, Spark | 3 | 1.8: **missed** |
+| A key of ten times a node's memory, over even keys | 1.5 | 0.97, in one run of each |
+| The peak of disk over Spark's, with nearly everything spilled | 1.5 | 1.2 for the nightly job, and 3.5 for the sort: **missed** |
+| `bench/tables.py` over its floor on 32 nodes: Arrow; Polars | 2.4; 2.6 | 3.2; 3.5, against 3.2; 3.6 before: **missed**. Nothing was done for pieces of 40 rows. |
+
 ## What is left
 
 - pyarrow's join and group-by alone take 14 s, and reading and writing Parquet 5. That is most of DuckDB's whole time, before any row has moved.
-  Closing the gap needs kernels of our own, which would be a query engine.
+  Beating it needs kernels of our own, which would be a query engine.
 - The sort's profile is flat: copies, page faults and TLS. Its 3 GB are stored twice as pieces and twice as staged files. One copy of the files would
   save a quarter of that, but a lost node would then make a commit wait for reruns, and perhaps fail halfway. It was not built.
 - Two copies of bytes that do not compress are twice Spark's disk at the least.
