@@ -91,6 +91,8 @@ round each, and DuckDB's was that of our two best runs.
 
 - We took pyarrow on an empty table to be a safe way to check arguments. Its sort lets any type pass, and its `distinct` of a dictionary aborts.
   A table of nulls is no better for a group-by, where the mean of decimals divides by zero.
+- We took a semi join to be linear. With `large_string`, which pandas and Polars give, pyarrow took 3 GB and 9 s for 20,000 equal keys on each side.
+  The other side's keys are now made distinct first.
 - `concat_tables` of tables with no columns has no rows, so a bare `count_all` gave 0.
 - A black-box test found [more](bugs/partitions-misread-files-and-split-a-group.md).
 

@@ -20,6 +20,7 @@ if ON_RAY:
 
 from treadle import tables
 from treadle.exceptions import UnsupportedError
+from treadle.tables._joining import Join
 from treadle.tables._parts import Budget
 from treadle.tables._schemas import trial_table
 
@@ -319,6 +320,16 @@ def test_names_that_are_there_twice_split_no_group(monkeypatch):
     assert_same_rows(found.group_by("key").aggregate(count).collect(), expected.group_by("key").aggregate(count))
     twice = in_parts(left).join(in_parts(left), "n", coalesce_keys=False)
     assert twice.group_by([]).aggregate(count).collect().to_pydict() == {"count_all": [300]}
+
+
+@pytest.mark.parametrize(("join_type", "rows"), [("left semi", 5000), ("right anti", 0)])
+def test_a_semi_or_anti_join_of_large_strings_lists_no_pairs(monkeypatch, join_type, rows):
+    hot, pairs, of = pa.table({"key": pa.array(["hot"] * 5000, pa.large_string())}), [], Join.of
+    monkeypatch.setattr(
+        Join, "of", lambda join, *both, **how: pairs.append(math.prod(map(len, both))) or of(join, *both, **how)
+    )
+    join = Join.checked((hot.schema, hot.schema), "key", None, join_type, {})
+    assert len(join.cell((False, False), hot, hot)) == rows and max(pairs) == 5000
 
 
 def test_a_long_chain_of_joins_does_not_grow_without_end():

@@ -80,6 +80,9 @@ class Join(NamedTuple):
 
     def cell(self, only_matched: tuple[bool, ...], left: Any, right: Any) -> Any:
         both = left, right
+        if not self.pairs_rows:
+            side = _LEFT if self.asks_for_matches(_LEFT) else _RIGHT
+            return self.rest(side, both[side], self.matched(side, *both))
         return self.of(*(both[at].filter(self.matched(at, *both)) if only_matched[at] else both[at] for at in _SIDES))
 
     def matched(self, side: int, left: Any, right: Any) -> Any:
@@ -87,6 +90,7 @@ class Join(NamedTuple):
         both, number = [left, right], "_" + max(left.column_names + right.column_names, key=len)
         if "filter_expression" not in self.options:
             both = [table.select(list(dict.fromkeys(keys))) for table, keys in zip(both, self.keys, strict=True)]
+            both[1 - side] = _without_needless_repeats(both[1 - side], both[side].schema)
         rows = len(both[side])
         both[side] = both[side].append_column(number, pa.array(np.arange(rows)))
         found = self.of(*both, join_type=f"{_NAMES[side]} semi", left_suffix=None, right_suffix=None)
@@ -100,6 +104,15 @@ class Join(NamedTuple):
         both = list(map(no_rows, self.schemas))
         both[side] = table.filter(pa.array(matched if self.kind.endswith("semi") else ~matched))
         return self.of(*both, join_type=self.kind.replace("semi", "anti"))
+
+
+def _without_needless_repeats(keys: Any, others: Any) -> Any:
+    """With large strings or dictionaries, pyarrow lists every matching pair even for a semi join."""
+    kinds = [*keys.schema.types, *others.types]
+    lists_pairs = any(str(kind).startswith(("large_", "dictionary")) for kind in kinds)
+    if not lists_pairs or any("extension" in str(kind) for kind in kinds):  # It cannot group by an extension type.
+        return keys
+    return with_one_dictionary(keys).group_by(keys.column_names, use_threads=False).aggregate([])
 
 
 def joined(join: Join, left: Sequence[Part], right: Sequence[Part], budget: Budget, *, is_marked: bool) -> list[Part]:
