@@ -20,6 +20,7 @@ so they do not show what placement gains by itself. The 278 s before them were o
 | a, at 09e73b68 | **152.5** | 25 to 64 | 67; 34 | 567 | 399 |
 | b, at the same commit | 7 jobs failed or were unfinished at 175 | 22 to 86 | 55; 45 to 55 | 11,612 | 399 |
 | a, a little later | 2 jobs were unfinished at 165 | 17 to 56 | 67; 35 | 1,890 | 392 |
+| **a as it is now, at 5b1231aa,** on another set, whose floor was 56 s | **148** | 18 to 36 | 67; 31 | 981 | 291 |
 
 On 100 machines, in turn with the earlier code, the quarter night took about 110 s against 144, and sent 1.07 times its data. Its small jobs took 18 to 36 s.
 That is one run of each, and of all the changes together. The run began 10 s late, which has been subtracted.
@@ -69,6 +70,19 @@ The code is in `node/sharing` (`homes`, `assignment`, `quotas`) and `owner/place
 
 **The price.** A middle job ends with the largest one, and not at half time. All large stages read at once at the end, when the network has nothing to do. A home that is
 slow cannot have its readers run by the nodes of a job that has ended. A demand now carries its sinks, which is up to 2 KB of gossip every 3 s.
+
+## What is left
+
+The last run above took 2.6 times its floor, and sent 1.07 times its data. The machines were over 93% busy from 20 to 90 s, and the maps ended at about 95 s.
+
+- **The largest job's home was then idle until 117 s, while its driver was saturated.** This is from the machines' timelines and from reading the code, with no profile.
+  The driver's CPU rose steadily from 8% at 30 s to 60% at 90 s, while results came at a constant rate. So something costs in proportion to the results saved so far.
+  The likeliest is the scan of all records at each change of any node's health (`Recovery::on_health_changed`), which looks at every moved stripe. There were 981 suspicions and 27,000 hedges.
+  At 98 s it sent 72 MB, which fits one input list for each sink. It then sent almost nothing for 20 s, which is as long as one look at every input of every reader would take.
+  `input_beyond_partition` does that while any holder is beyond a partition, and `ListCopies::send` reviews the whole list after each doubt. Profile the driver while a few nodes' health keeps changing.
+- **A map that is balanced again keeps its old cuts.** In the model the largest stage ended with 569 stripes for 219 sinks. That makes each of those scans longer.
+- **Nothing measures a machine's speed before the first map.** Indices still leave a node only once it lags. A reader's node goes by its own order among jobs, which does not know their sizes.
+- The model's test of a machine that falls to a tenth of its speed is within a few per cent of its limit. c2aceb9a has the earlier rule for late readers, which was not run with the rest.
 
 ## Wrong guesses
 
