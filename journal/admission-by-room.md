@@ -78,6 +78,7 @@ In the simulator, 261 nights of six to nine growing jobs ended with none failed 
   estimate was far too high, and one that replaced each of its objects by another. An independent tester found all three. Jobs that have little left to store no longer prevent
   that step, and a job that waits runs a sample, after which its growth counts and not its results.
 - We held a new shuffle to two tasks until its first result, while other jobs waited. Four tasks that waited for each other never ended. The number now grows with time.
+- An admitted job kept its promise although it stored nothing, since a waiting job's actors held the GPUs that it needed. Unused room now lapses after a minute.
 - We told the seeded simulator's nodes that their unlimited disks had 16 MiB. One seed's job held more, and another job rightly waited for it.
 
 ## Measuring it again
