@@ -79,6 +79,7 @@ probes and a search for a relay. The others are *dormant*: the router drops thei
 That alone passed a simulation of 25 nodes, and then **100 real ones still used 4.4 times the CPU** after 60 replacements. With a grid, the search revived itself. A relay's
 heartbeats counted as the vanished node's own, each relay began to watch whomever it was asked about, and the sample that tests for isolation then drew more of the
 vanished. Now only a round trip counts, and relays, samples and new neighbours pass over nodes that are listed as silent.
+The same 100 then used **1.29 times** the CPU of a new cluster, and 91 packets a second each against 69, in one run on a busy machine.
 
 No deadline depends on this, since a dormant node has been given up on and stays so. The price is in the return. A ping that is
 answered, or any frame, wakes all of a watcher's dormant nodes, so a healed partition is noticed as soon as before. But a proof
