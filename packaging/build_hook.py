@@ -2,7 +2,7 @@
 
 One run of Cargo builds both, exactly as `make build` does, so no crate is compiled twice. The wheel's copies are
 stripped, because debug information would make them five times as large. `$TREADLE_PROFILE` names the Cargo profile, and
-is `release` by default.
+is `wheel` by default.
 """
 
 import json
@@ -50,7 +50,7 @@ def _compile() -> dict[str, Path]:
     if shutil.which("cargo") is None:
         raise SystemExit("Building Treadle needs Rust, and `cargo` is not on PATH. Install Rust, then try again.")
     command = ["cargo", "build", "--package=treadle-node", "--package=treadle-py", "--package=treadle-alloc"]
-    command += [f"--profile={os.environ.get('TREADLE_PROFILE', 'release')}", "--message-format=json-render-diagnostics"]
+    command += [f"--profile={os.environ.get('TREADLE_PROFILE', 'wheel')}", "--message-format=json-render-diagnostics"]
     reports = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     made = {Path(file).name: Path(file) for report in reports for file in json.loads(report).get("filenames", ())}
     return {destination: made[name] for name, destination in DESTINATIONS.items()}
