@@ -7,6 +7,7 @@
 # make test-known-issues  runs the scripts of open bugs, which must fail; needs root
 # make test-newest-python runs the tests of serialisation and of the API on NEWEST_PYTHON; needs micromamba
 # make test-ray-libraries runs one short case of each of Ray's own libraries, in an environment that has Ray's wheel
+# make wheel   builds in dist/ one wheel for every supported Python and any common Linux; needs micromamba
 # make demo    runs the main job on a few local nodes
 # make docs    builds the documents as a site, in site/
 # make check-promises  deals faults to CLUSTERS clusters of NODES for DURATION, from SEED, and checks what their clients saw
@@ -14,7 +15,7 @@
 # make fuzz    feeds mutated inputs to every decoder for MINUTES
 # make check-attacks   attacks real nodes without the key; needs root
 # make check-libraries runs Ray's own libraries, Modin, Daft and Prefect, in environments of their own
-# make check-wheel     installs a wheel into a clean environment, and runs the quick start from it
+# make check-wheel     installs a wheel into a clean environment, and runs the quick start from it; WHEEL may name one
 # make check-versions  builds the commit OLDER, and checks that it and this build refuse each other
 # make lock    installs the newest Python packages afresh, and records their versions in packaging/locks
 # make format  rewrites what the format checks would refuse
@@ -43,7 +44,7 @@ ENVIRONMENTS := .venv-ray/bin/treadle .venv-libraries/bin/treadle .venv-needs/in
 CARGO_TEST := cargo test --no-fail-fast --profile checked --workspace --exclude treadle-py
 LOCKS := packaging/locks
 
-.PHONY: build environments test test-quick lint test-compiling rust-tests test-rust test-rust-units test-rust-programs test-python test-waiting test-disruptive test-crowded test-newest-python test-fixed-issues test-known-issues test-ray-libraries check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs lock format clean
+.PHONY: build environments test test-quick lint test-compiling rust-tests test-rust test-rust-units test-rust-programs test-python test-waiting test-disruptive test-crowded test-newest-python test-fixed-issues test-known-issues test-ray-libraries check-promises check-attacks check-libraries check-wheel check-versions soak fuzz wheel demo docs lock format clean
 
 build: $(BIN)/treadle
 	cargo build --locked --profile $(PROFILE) --package treadle-node --package treadle-py --package treadle-alloc
@@ -162,6 +163,9 @@ check-versions: build
 	env -u CARGO_TARGET_DIR $(MAKE) --directory target/older --assume-old=$(BIN)/treadle build PROFILE=$(PROFILE)
 	$(BIN)/pytest --capture=no check/versions
 
+wheel:
+	packaging/build-wheel
+
 demo: build
 	$(BIN)/python examples/demo.py
 
@@ -181,4 +185,4 @@ format: $(BIN)/treadle
 	$(BIN)/ruff format
 
 clean:
-	rm -rf .cache .venv .venv-* site target python/treadle/bin python/treadle/*.so
+	rm -rf .cache .venv .venv-* dist site target python/treadle/bin python/treadle/*.so

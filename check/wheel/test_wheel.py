@@ -19,6 +19,9 @@ pytestmark = pytest.mark.timeout(1800)
 
 @pytest.fixture(scope="module")
 def wheel(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """The wheel that `$WHEEL` names, or else what pip builds for a user who installs from source."""
+    if given := os.environ.get("WHEEL"):
+        return Path(given)
     folder = tmp_path_factory.mktemp("wheel")
     subprocess.run([sys.executable, "-m", "pip", "wheel", "--no-deps", f"--wheel-dir={folder}", ROOT], check=True)
     (built,) = folder.glob("*.whl")
