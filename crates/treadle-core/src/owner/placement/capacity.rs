@@ -23,6 +23,9 @@ const KEEP_TASKS_ON_NODE_FOR: Duration = Duration::from_secs(2);
 /// The tasks that were queued for a node go only to that node's column of the grid, until the node has finished none of
 /// them for this long. It must then be running a long task, so any idle node may take the rest.
 const KEEP_TASKS_IN_COLUMN_FOR: Duration = Duration::from_secs(20);
+/// A reader whose inputs take this long to send waits for a suspect node. Most suspicions on a busy cluster are false, and
+/// each would otherwise send all that node's inputs across the network, which overloads more nodes.
+pub(super) const DEAR_TO_MOVE_FROM: Duration = Duration::from_millis(250);
 /// Starting a worker on another node takes about this many times as long as a task's round trip, on an idle cluster and on
 /// a saturated one alike.
 const ROUND_TRIPS_PER_WORKER_START: u32 = 8;
@@ -294,6 +297,11 @@ impl NodeCapacity {
 
     pub fn keeps_readers(&self) -> bool {
         matches!(self.affinity, Some(Affinity::Inputs(_))) && self.keeps_until.is_some()
+    }
+
+    pub fn has_readers_that_are_dear_to_move(&self) -> bool {
+        matches!(self.affinity, Some(Affinity::Inputs(_)))
+            && self.reading.is_some_and(|it| it.time_to_send >= DEAR_TO_MOVE_FROM)
     }
 
     fn patience_with_readers(&self) -> Duration {

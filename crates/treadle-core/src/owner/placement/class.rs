@@ -205,12 +205,13 @@ impl SchedulingClass {
     }
 
     /// Lets any node have the tasks that prefer a node with no slots. The readers that wait for a suspect node are left for
-    /// its column to steal, if any of that is left.
+    /// its column to steal, if any of that is left, and those that are dear to move go on waiting for it.
     pub fn requeue_tasks_of_unusable_nodes(&mut self, is_suspect: impl Fn(NodeId) -> bool) {
         let columns = Set::from_iter(self.nodes.values().filter(|it| it.slots > 0).filter_map(NodeCapacity::column));
         for (&node, capacity) in &mut self.nodes {
             let has_column = capacity.is_bound_to_column() && capacity.column().is_some_and(|it| columns.contains(&it));
-            if capacity.slots == 0 && !(has_column && is_suspect(node)) {
+            let would_wait = has_column || capacity.has_readers_that_are_dear_to_move();
+            if capacity.slots == 0 && !(would_wait && is_suspect(node)) {
                 self.preferred -= capacity.preferred.len();
                 self.anywhere.extend(capacity.preferred.drain(..));
             }
@@ -252,11 +253,11 @@ fn reserve(
     let capacity = nodes.get_mut(&node)?;
     match preference {
         InColumn(_, column) if capacity.is_feasible => capacity.join_column(now, column),
+        Gathered(_, time_to_send) if capacity.is_feasible => capacity.add_own_reader(now, time_to_send),
         _ if capacity.slots == 0 => return None,
-        Gathered(_, time_to_send) => capacity.add_own_reader(now, time_to_send),
         Helper(_) => capacity.add_others_reader(now),
         WarmWorker(_) => capacity.keep(now, Affinity::WarmWorker),
-        Holder(_) | InColumn(..) => {}
+        Holder(_) | Gathered(..) | InColumn(..) => {}
     }
     Some(capacity)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::capacity::{Column, NodeCapacity};
+use super::capacity::{Column, DEAR_TO_MOVE_FROM, NodeCapacity};
 use super::class::{Preference, SchedulingClass};
 use super::sinks::SENT_BYTES_PER_SECOND;
 use crate::owner::objects::Objects;
@@ -28,6 +28,12 @@ pub(super) struct Sample<'a> {
     gathered_on: Option<NodeId>,
     /// Whether the task gathers an index whose pieces are much larger than their siblings.
     pub is_hot: bool,
+}
+
+impl Sample<'_> {
+    fn time_to_send(&self) -> Duration {
+        Duration::from_secs_f64(self.all_bytes as f64 / SENT_BYTES_PER_SECOND)
+    }
 }
 
 /// The largest of a few of a task's stored inputs. Tasks with the same inputs sample different positions, and so share
@@ -59,7 +65,7 @@ pub(super) fn sample_inputs(
 
 /// Whether fetching all of a task's inputs would add under a tenth to its run time.
 pub(super) fn are_cheap_to_move(samples: &[Sample], run_time: Duration) -> bool {
-    samples.iter().all(|it| it.all_bytes as f64 / SENT_BYTES_PER_SECOND < run_time.as_secs_f64() / 10.0)
+    samples.iter().all(|it| it.time_to_send() < run_time / 10)
 }
 
 pub(super) fn preference_by_inputs(
@@ -101,12 +107,13 @@ pub(super) fn preference_by_inputs(
 /// An index may have moved in mid-stage. A node that it has left has few readers, so a choice by load would send every
 /// reader to where only a small part of its inputs is.
 fn where_most_are_gathered(ctx: &Context, samples: &[Sample], column: Option<Column>) -> Option<Preference> {
-    let best = most_gathered(samples, |node| ctx.is_usable(node))?;
+    let is_dear = samples.iter().all(|it| it.time_to_send() >= DEAR_TO_MOVE_FROM) && column.is_none();
+    let best = most_gathered(samples, |node| ctx.is_usable(node) || (is_dear && ctx.is_usable_or_suspect(node)))?;
     let node = best.gathered_on?;
     Some(match column {
         Some(column) if column.0 == best.stripe => Preference::InColumn(node, column),
         _ if samples.iter().all(|it| it.locations.home.machine() == node.machine()) => Preference::Holder(node),
-        _ => Preference::Gathered(node, Duration::from_secs_f64(best.all_bytes as f64 / SENT_BYTES_PER_SECOND)),
+        _ => Preference::Gathered(node, best.time_to_send()),
     })
 }
 
