@@ -389,7 +389,8 @@ impl Store {
         self.repacker.tick(ctx.now(), &self.parts);
         self.is_dirty |= self.compactor.has_work() || self.trimmer.has_work();
         self.is_dirty |= self.spill_manager.has_parts_awaiting_room() || self.repacker.has_work();
-        self.reporter.report_for_orphan_collection(ctx, &self.parts, &self.worker_jobs, peers.is_leaving());
+        let cluster = (peers.membership().len(), peers.is_leaving());
+        self.reporter.report_for_orphan_collection(ctx, &self.parts, &self.worker_jobs, cluster);
         self.io.fail_stalled_loads(ctx.now()).into_iter().for_each(|ended| self.on_io_ended(ctx, ended));
         if self.parts.spilled_bytes() == 0 {
             self.io.note_nothing_on_disk(ctx.now());

@@ -100,25 +100,23 @@ impl HolderReports {
         if node == locations.home && locations.is_as_planned() {
             return;
         }
-        let holdings = Vec::from_iter(locations.holdings_with(indices));
+        let holdings = Vec::from_iter(locations.holdings_with(indices).filter(|(_, holders)| !holders.contains(&node)));
         // The locations would have to be copied if they were changed while this still shared them.
         drop(locations);
         for (held, mut holders) in holdings {
-            if !holders.contains(&node) {
-                if holders.iter().all(|&holder| ctx.health(holder) != Health::Healthy) {
-                    objects.examine_soon(id);
-                } else if objects.unavailable().contains(id) {
-                    self.reinforced.insert(id);
-                }
-                if holders.iter().filter(|&&holder| ctx.health(holder) == Health::Healthy).count() < 2 {
-                    objects.on_holder_replaced(id);
-                }
-                holders.retain(|&mut holder| ctx.health(holder) != Health::Dead);
-                holders.push(node);
-                objects.set_holders(id, held.start, holders);
-                // The new holder was not among those who were told to delete the pieces that have been freed.
-                objects.repeat_trim(id, node);
+            if holders.iter().all(|&holder| ctx.health(holder) != Health::Healthy) {
+                objects.examine_soon(id);
+            } else if objects.unavailable().contains(id) {
+                self.reinforced.insert(id);
             }
+            if holders.iter().filter(|&&holder| ctx.health(holder) == Health::Healthy).count() < 2 {
+                objects.on_holder_replaced(id);
+            }
+            holders.retain(|&mut holder| ctx.health(holder) != Health::Dead);
+            holders.push(node);
+            objects.set_holders(id, held.start, holders);
+            // The new holder was not among those who were told to delete the pieces that have been freed.
+            objects.repeat_trim(id, node);
         }
     }
 }
