@@ -1,11 +1,11 @@
 //! Implements `wait`, which splits a list of refs into those that are ready and the rest.
 //!
-//! Programs call `wait` in a loop on long lists. So this module reads each ref once, stops asking the owner as soon as
-//! enough are ready, and builds its result from slices of the list.
+//! Programs call `wait` in a loop on long lists. So this module checks only what is new in a list, stops asking the owner
+//! as soon as enough are ready, and builds its result from slices of the list.
 
 use std::hash::BuildHasher;
 use std::iter;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
@@ -22,7 +22,7 @@ use treadle_core::protocol::time::Time;
 use super::completion_queue::{CHECK_FOR_LOSSES_EVERY, CompletionQueue};
 use super::failure::Failure;
 use crate::interpreter;
-use crate::refs::{ObjectRef, lazy};
+use crate::refs::{ObjectRef, checked_list, lazy};
 use crate::session::waiting::{Poll, SlotPolicy};
 use crate::session::{self, CHUNK, Session};
 use crate::{clock, hooks};
@@ -30,6 +30,10 @@ use crate::{clock, hooks};
 /// A list of this many spans is waited for through a completion queue, because giving the owner the whole list in one
 /// step would hold its lock for milliseconds.
 const LONG_LIST: usize = 8 * CHUNK;
+/// A shorter list is checked quickly anyway, and a longer one would take too much memory to remember.
+const REMEMBERED_LENGTHS: RangeInclusive<usize> = 64..=1 << 20;
+/// A call that asks for more than this part of its list is not likely to be one of many.
+const LOOP_TAKES_ONE_IN: usize = 16;
 
 type Lists<'py> = (Bound<'py, PyList>, Bound<'py, PyList>);
 type Lost = Vec<(Span, Arc<failure::Failure>)>;
@@ -43,22 +47,52 @@ pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64
     if items.is_empty() {
         return Ok((PyList::empty(py), items));
     }
-    let (spans, _stand_ins) = spans_of(&items)?;
+    let needed = usize::try_from(num_returns).ok().filter(|needed| (1..=items.len()).contains(needed));
+    let is_in_loop = REMEMBERED_LENGTHS.contains(&items.len())
+        && needed.is_some_and(|needed| needed <= items.len() / LOOP_TAKES_ONE_IN);
+    if let Some(needed) = needed.filter(|_| is_in_loop)
+        && let Some(session) = session::connect::existing()
+        && checked_list::confirms(&items)
+    {
+        let spans = items.iter().filter_map(|item| Some(item.cast_exact::<ObjectRef>().ok()?.get().object().span()));
+        let ready = first_ready(py, &session, spans, needed)?;
+        if count(&ready) == needed {
+            return split(items, &ready);
+        }
+        let (spans, _) = spans_of(&items)?;
+        return split_when_ready(&session, items, &spans, ready, needed, deadline);
+    }
+
+    let (spans, stand_ins) = spans_of(&items)?;
     if overlap(&spans) {
         return Err(PyValueError::new_err("wait() needs a list of unique refs, but this one has a ref twice."));
     }
-    let needed = usize::try_from(num_returns).ok().filter(|needed| (1..=items.len()).contains(needed));
     let needed = needed.ok_or_else(|| {
         PyValueError::new_err(format!("'num_returns' must be from 1 to {}, the number of refs.", items.len()))
     })?;
-
+    if is_in_loop && stand_ins.is_empty() {
+        checked_list::remember(&items);
+    }
     let session = session::connect::current(py)?;
-    let mut ready = first_ready(py, &session, &spans, needed)?;
+    let ready = first_ready(py, &session, spans.iter().copied(), needed)?;
+    split_when_ready(&session, items, &spans, ready, needed, deadline)
+}
+
+/// Blocks unless enough of the items are `ready` already.
+fn split_when_ready<'py>(
+    session: &Arc<Session>,
+    items: Bound<'py, PyList>,
+    spans: &[Span],
+    mut ready: Vec<Range<usize>>,
+    needed: usize,
+    deadline: Time,
+) -> PyResult<Lists<'py>> {
+    let py = items.py();
     if count(&ready) < needed {
         let lost = if spans.len() < LONG_LIST {
-            until_ready(py, &session, &spans, needed, deadline, SlotPolicy::Release)?
+            until_ready(py, session, spans, needed, deadline, SlotPolicy::Release)?
         } else {
-            until_ready_in_chunks(py, &session, &spans, needed, deadline)?
+            until_ready_in_chunks(py, session, spans, needed, deadline)?
         };
         if !lost.is_empty() {
             if lost[0].1.is_transient() {
@@ -66,7 +100,7 @@ pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64
             }
             return Err(lost_error(&items, &lost)?);
         }
-        ready = first_ready(py, &session, &spans, needed)?;
+        ready = first_ready(py, session, spans.iter().copied(), needed)?;
     }
     split(items, &ready)
 }
@@ -110,7 +144,7 @@ fn until_ready_in_chunks(
         {
             reported += tokens.into_iter().map(|token| spans[token as usize].count()).sum::<usize>();
         }
-        if count(&first_ready(py, session, spans, needed)?) >= needed {
+        if count(&first_ready(py, session, spans.iter().copied(), needed)?) >= needed {
             return Ok(Vec::new());
         }
         let losses = session.filter_map_spans(spans, loss)?.concat();
@@ -181,17 +215,22 @@ fn all_of_different_records(spans: &[Span]) -> bool {
 }
 
 /// Returns the list positions of the first `needed` objects that are ready, or of all the ready ones if there are
-/// fewer.
-fn first_ready(py: Python<'_>, session: &Session, spans: &[Span], mut needed: usize) -> PyResult<Vec<Range<usize>>> {
+/// fewer. `spans` is read under the owner's lock, so it must run no Python code.
+fn first_ready(
+    py: Python<'_>,
+    session: &Session,
+    spans: impl Iterator<Item = Span>,
+    mut needed: usize,
+) -> PyResult<Vec<Range<usize>>> {
     let mut ready: Vec<Range<usize>> = Vec::new();
-    let mut place = 0;
-    for chunk in spans.chunks(CHUNK) {
+    let (mut place, mut spans) = (0, spans.peekable());
+    while spans.peek().is_some() {
         let owner = &session.state_unless_halted(py)?.owner;
-        for span in chunk {
+        for span in spans.by_ref().take(CHUNK) {
             if owner.is_ready(span.record) {
                 // The pieces between one lost part of the span and the next are ready. Nearly always, nothing is lost.
                 let mut from = span.start;
-                let gaps = owner.unready_parts(*span).map(|part| part.indices());
+                let gaps = owner.unready_parts(span).map(|part| part.indices());
                 for gap in gaps.chain(iter::once(span.end..span.end)) {
                     let (first, taken) =
                         (place + (from - span.start) as usize, needed.min((gap.start - from) as usize));

@@ -7,6 +7,7 @@
 //! When any other code pickles a ref, there is no telling when the pickle is gone. The object is then kept until
 //! the job ends.
 
+pub mod checked_list;
 pub mod lazy;
 pub mod pieces;
 mod recent;
