@@ -7,8 +7,8 @@
 //! and of tasks that wait. So those keep nothing. Idle workers may be many too, but their node ends them when memory is short.
 
 use std::mem;
+use std::sync::Once;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{LazyLock, Once};
 
 use treadle_core::protocol::resources::UNIT;
 use treadle_core::protocol::task::{Kind, Template};
@@ -62,6 +62,8 @@ pub fn may_keep_much() -> bool {
 }
 
 pub fn trim() {
+    // SAFETY: this only releases free memory.
+    unsafe { libmimalloc_sys::mi_collect(true) };
     release_free_pages_beyond(0);
     END_AFTER_TRIMMING.store(end(), Ordering::Relaxed);
 }
@@ -76,11 +78,67 @@ pub fn release_free_pages_beyond(bytes: usize) {
 
 /// A number that grows with the heap.
 fn end() -> usize {
-    static PRELOADED: LazyLock<Option<extern "C" fn() -> usize>> = LazyLock::new(|| {
-        // SAFETY: the symbol is missing, or is the function of `treadle-alloc`, which has this type.
-        unsafe { mem::transmute_copy(&libc::dlsym(libc::RTLD_DEFAULT, c"treadle_alloc_growth".as_ptr())) }
-    });
     // SAFETY: with zero, this only reads a variable.
     let end = unsafe { libc::sbrk(0) }.addr();
-    end + PRELOADED.map_or(0, |growth| growth())
+    // SAFETY: the struct may be zero, and the call only fills it.
+    let faults = unsafe {
+        let mut usage: libc::rusage = mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &raw mut usage);
+        usage.ru_minflt as usize
+    };
+    end + faults * 4096
+}
+
+/// Serves the extension's own small allocations from mimalloc, and the others from the C heap.
+struct SmallFromMimalloc;
+
+#[global_allocator]
+static ALLOCATOR: SmallFromMimalloc = SmallFromMimalloc;
+const SMALL_BYTES: usize = 1024;
+
+// SAFETY: a block's size says which allocator it came from.
+unsafe impl std::alloc::GlobalAlloc for SmallFromMimalloc {
+    unsafe fn alloc(&self, layout: std::alloc::Layout) -> *mut u8 {
+        unsafe {
+            if layout.size() <= SMALL_BYTES {
+                mimalloc::MiMalloc.alloc(layout)
+            } else {
+                std::alloc::System.alloc(layout)
+            }
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: std::alloc::Layout) -> *mut u8 {
+        unsafe {
+            if layout.size() <= SMALL_BYTES {
+                mimalloc::MiMalloc.alloc_zeroed(layout)
+            } else {
+                std::alloc::System.alloc_zeroed(layout)
+            }
+        }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: std::alloc::Layout) {
+        unsafe {
+            if layout.size() <= SMALL_BYTES {
+                mimalloc::MiMalloc.dealloc(block, layout)
+            } else {
+                std::alloc::System.dealloc(block, layout)
+            }
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: std::alloc::Layout, size: usize) -> *mut u8 {
+        unsafe {
+            if layout.size().min(size) > SMALL_BYTES {
+                return std::alloc::System.realloc(block, layout, size);
+            }
+            let moved = self.alloc(std::alloc::Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, layout.size().min(size));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
+    }
 }
