@@ -266,7 +266,8 @@ fn in_a_crowd_a_prompt_answer_costs_no_probe_but_a_waiter_that_seldom_asks_is_st
             detector.watch_for_waiter(now, node(2).into());
         }
         assert!(tick_in_a_crowd(&mut detector, now).probes.iter().all(|&(to, _)| to == node(2)));
-        assert_eq!(detector.health(node(2).into()), health_after(now - began));
+        let at_best = if now - began >= Duration::from_secs(5) - TICK { Health::Suspect } else { Health::Healthy };
+        assert_eq!(detector.health(node(2).into()), health_after(now - began).max(at_best));
         assert!(detector.take_heartbeat_targets().unwrap_or_default().iter().all(|&it| it == node(2)));
         now = now + TICK;
     }
