@@ -629,7 +629,7 @@ impl Owner {
         let is_idle = tasks.unfinished_count() <= actors.living().count()
             && objects.in_transit().is_empty()
             && !objects.has_uncounted_nested_refs()
-            && !objects.may_lead_to_a_handle(objects.escaped().collect());
+            && !objects.may_lead_to_a_handle(objects.escaped());
         let mut needed_by = Vec::from_iter(objects.borrowers_that_may_have_handles().chain(creator));
         needed_by.sort_unstable();
         is_idle.then(|| IdleProcess { needed_by, borrows_added: objects.borrowers().times_added() })

@@ -10,6 +10,7 @@ mod debts;
 mod departures;
 mod dying_workers;
 mod groups;
+mod halted_creators;
 mod hours_of_silence;
 mod idle_reads;
 mod known_issues;

@@ -6,6 +6,7 @@
 
 use super::state::borrowers::Borrowers;
 use super::state::in_transit::{ContainingMessage, InTransitPins, RefsInTransit};
+use super::state::table::Record;
 use super::{ObjectEvent, Objects};
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};
@@ -173,21 +174,11 @@ impl Objects {
 
     /// The borrowers whose refs lead to one of this process's actors, or to another process's object, which may be a handle.
     pub fn borrowers_that_may_have_handles(&self) -> impl Iterator<Item = OwnerId> {
-        self.borrowers.iter().filter(|&borrower| self.may_lead_to_a_handle(self.borrowers.spans_of(borrower).collect()))
+        self.borrowers.iter().filter(|&borrower| self.may_lead_to_a_handle(self.borrowers.spans_of(borrower)))
     }
 
-    pub fn may_lead_to_a_handle(&self, mut to_visit: Vec<Span>) -> bool {
-        let mut seen = Set::default();
-        while let Some(span) = to_visit.pop() {
-            let Some(record) = self.get(span.record).filter(|_| self.owns(span.record)) else { return true };
-            if record.is_living_actor() && span.first().index == 0 {
-                return true;
-            }
-            if seen.insert(span.record) {
-                to_visit.extend(record.nested_refs().iter().flat_map(|(_, spans)| spans));
-            }
-        }
-        false
+    pub fn may_lead_to_a_handle(&self, spans: impl IntoIterator<Item = Span>) -> bool {
+        self.walk_from(spans).any(|id| !self.owns(id) || self.get(id).is_none_or(Record::is_living_actor))
     }
 
     pub fn has_expired_borrows(&self) -> bool {

@@ -16,6 +16,7 @@
 //! - `readiness`: whether a record can be read, its watchers, and subscriptions across processes.
 //! - `borrowing`: the protocol that counts refs in other processes.
 //! - `actors_inside`: whether an object that is kept for reruns keeps an actor alive.
+//! - `strong_walk`: which actors some refs keep alive, where the counts cannot tell.
 //! - `hints`: what travels with a ref.
 //! - `losses`: records that are unavailable, lost, delayed or blocked.
 //! - `heirs`: standby records, and turning to the driver when a record's creator does not answer.
@@ -31,6 +32,7 @@ mod readiness;
 mod ref_counting;
 mod state;
 mod stored_causes;
+mod strong_walk;
 #[cfg(test)]
 mod tests;
 mod values;

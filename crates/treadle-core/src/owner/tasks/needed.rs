@@ -32,26 +32,21 @@ impl Tasks {
         }
         let (own, borrowers) = (Set::from_iter(processes.values().copied()), objects.borrowers());
         let outsiders = borrowers.iter().filter(|borrower| !own.contains(borrower));
-        let mut to_visit = Vec::from_iter(outsiders.flat_map(|it| borrowers.spans_of(it)).chain(objects.escaped()));
+        let mut walk = objects.walk_from(outsiders.flat_map(|it| borrowers.spans_of(it)).chain(objects.escaped()));
         let mut calls: Map<RecordId, Vec<Span>> = Map::default();
         for (id, task) in self.unfinished().filter(|(id, _)| !processes.contains_key(id)) {
             match task.target.actor().filter(|actor| abandoned.contains(&id) && processes.contains_key(actor)) {
                 Some(actor) => calls.entry(actor).or_default().extend(self.arguments_of(task)),
-                None => to_visit.extend(self.arguments_of(task).chain(task.target.actor().map(|it| it.span(0..1)))),
+                None => walk.follow(self.needs_of(task)),
             }
         }
         let mut found = Set::default();
-        while let Some(span) = to_visit.pop() {
-            let id = span.record;
-            let is_weak_handle = processes.contains_key(&id) && span.first().index > 0;
-            if is_weak_handle || !found.insert(id) {
-                continue;
-            }
-            to_visit.extend(objects.get(id).iter().flat_map(|it| it.nested_refs()).flat_map(|(_, spans)| spans));
-            to_visit.extend(processes.get(&id).into_iter().flat_map(|&process| borrowers.spans_of(process)));
-            to_visit.extend(calls.remove(&id).into_iter().flatten());
+        while let Some(id) = walk.next() {
+            found.insert(id);
+            walk.follow(processes.get(&id).into_iter().flat_map(|&process| borrowers.spans_of(process)));
+            walk.follow(calls.remove(&id).into_iter().flatten());
             if let Some(task) = self.get(id.task()).filter(|task| task.is_unfinished()) {
-                to_visit.extend(self.arguments_of(task).chain(task.target.actor().map(|it| it.span(0..1))));
+                walk.follow(self.needs_of(task));
             }
         }
         found
@@ -83,29 +78,29 @@ impl Tasks {
         self.inputs(task).map(|input| input.span()).chain(task.nested_refs().iter().copied())
     }
 
+    fn needs_of<'a>(&'a self, task: &'a Task) -> impl Iterator<Item = Span> {
+        self.arguments_of(task).chain(task.target.actor().map(|it| it.span(0..1)))
+    }
+
     /// Returns the unfinished tasks among these records, and every record that they may need in order to finish. That
     /// includes the actors whose handles they were given, and whatever the `processes` of those actors have refs to.
     pub fn with_dependencies(
         &self,
         objects: &Objects,
         processes: &Map<RecordId, OwnerId>,
-        mut to_visit: Vec<RecordId>,
+        records: Vec<RecordId>,
     ) -> Set<RecordId> {
         // Whoever has an item that has been yielded does not need the rest of its stream, which may have no end.
         let needs_task = |id: RecordId| id.item == 0 || objects.get(id).is_some_and(Record::is_pending);
         let unfinished = |id: RecordId| self.get(id.task()).filter(|task| task.is_unfinished() && needs_task(id));
-        to_visit.retain(|&id| unfinished(id).is_some());
+        let whole = |id: RecordId| id.span(0..Span::WEAK_FROM);
+        let mut walk = objects.walk_from(records.into_iter().filter(|&id| unfinished(id).is_some()).map(whole));
         let mut found = Set::default();
-        while let Some(id) = to_visit.pop() {
-            if !found.insert(id) {
-                continue;
-            }
-            let inside = objects.get(id).into_iter().flat_map(|it| it.nested_refs()).flat_map(|(_, spans)| spans);
-            let borrowed = processes.get(&id).into_iter().flat_map(|&process| objects.borrowers().spans_of(process));
-            to_visit.extend(inside.copied().chain(borrowed).map(|span| span.record));
+        while let Some(id) = walk.next() {
+            found.insert(id);
+            walk.follow(processes.get(&id).into_iter().flat_map(|&process| objects.borrowers().spans_of(process)));
             if let Some(task) = unfinished(id) {
-                to_visit.push(id.task());
-                to_visit.extend(self.arguments_of(task).map(|span| span.record).chain(task.target.actor()));
+                walk.follow(self.needs_of(task).chain([whole(id.task())]));
             }
         }
         found
