@@ -690,6 +690,7 @@ impl Owner {
             && !awaited.is_empty()
             && let Some(kept) = tasks.records_kept_for_others(objects)
         {
+            objects.weaken_all_except(ctx, tasks.refs_in_use(objects));
             objects.abandon_borrows_except(&kept);
         }
         let are_any_ending = policy == RetirePolicy::WhenIdle

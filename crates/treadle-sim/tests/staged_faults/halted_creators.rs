@@ -114,3 +114,62 @@ fn what_the_driver_keeps_for_a_rerun_keeps_no_cycle_of_two_halted_workers_actors
     drain(&mut cluster);
     assert!(actors.iter().all(|actor| !cluster.is_running(actor.process)) && cluster.node(LEAVING).is_none());
 }
+
+/// The halted worker stays for its own actor, which the driver wants. It has borrowed the handle of the driver's actor.
+#[test]
+fn a_halted_worker_keeps_the_drivers_actor_only_for_what_may_still_call_it() {
+    #[derive(Clone, Copy, Debug)]
+    enum Holder {
+        FinishedTask,
+        ValueThatTheDriverHasDropped,
+        ValueThatAnActorHas,
+        UnfinishedTask,
+    }
+    use Holder::*;
+    for holder in [FinishedTask, ValueThatTheDriverHasDropped, ValueThatAnActorHas, UnfinishedTask] {
+        let mut cluster = Cluster::start(3);
+        let driver = cluster.driver;
+        let borrowed = create_actor(&mut cluster, driver);
+        let (task, creator) = cluster.start_task(driver, LEAVING);
+        cluster.owner(creator).acquire(&[borrowed.handle.span()], Default::default());
+        cluster.owner(creator).mark_actor(borrowed.handle.record);
+        let own = create_actor(&mut cluster, creator);
+        let mut unfinished = None;
+        let object = match holder {
+            FinishedTask => run_subtask(&mut cluster, creator, &[borrowed.handle], &[]).object(0),
+            ValueThatTheDriverHasDropped | ValueThatAnActorHas => wrap(&mut cluster, creator, borrowed.handle),
+            UnfinishedTask => {
+                let template = cluster.template(0, Returns::Fixed(1));
+                let child = cluster.submit_with_arguments(creator, template, &[], &[borrowed.handle]);
+                unfinished = Some((child, cluster.start_attempt(child)));
+                child.object(0)
+            }
+        };
+        let returned = if let ValueThatAnActorHas = holder { vec![own.handle] } else { vec![own.handle, object] };
+        if let ValueThatAnActorHas = holder {
+            cluster.owner(own.process).acquire(&[object.span()], Default::default());
+        }
+        cluster.finish(creator, task, Ending::Returned(output(task, 1, SMALL, &returned)));
+        cluster.run_for(seconds(2));
+        cluster.owner(driver).acquire(&[own.handle.span()], Default::default());
+        cluster.owner(driver).release(borrowed.handle.span());
+        if let ValueThatTheDriverHasDropped = holder {
+            cluster.owner(driver).release(task.span(0..1));
+        }
+        drain(&mut cluster);
+        let may_be_called = matches!(holder, ValueThatAnActorHas | UnfinishedTask);
+        assert_eq!(cluster.is_running(borrowed.process), may_be_called, "{holder:?}");
+
+        if let Some((child, worker)) = unfinished {
+            cluster.finish(worker, child, Ending::Returned(output(child, 1, LARGE, &[])));
+        } else if let ValueThatAnActorHas = holder {
+            cluster.owner(own.process).release(object.span());
+        }
+        cluster.run_for(seconds(30));
+        assert!(cluster.is_running(own.process) && !cluster.is_running(borrowed.process), "{holder:?}");
+        if let FinishedTask | UnfinishedTask = holder {
+            assert_eq!(cluster.get(driver, object), Ok(()));
+        }
+        cluster.check_invariants();
+    }
+}

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use super::Objects;
 use crate::Map;
+use crate::owner::session::Context;
 use crate::protocol::ids::{RecordId, Span};
 
 /// Gives each record that strong refs lead to, once. Refs that are added on the way are followed too.
@@ -21,6 +22,28 @@ pub struct StrongWalk<'a> {
 impl Objects {
     pub fn walk_from(&self, spans: impl IntoIterator<Item = Span>) -> StrongWalk<'_> {
         StrongWalk { objects: self, to_follow: Vec::from_iter(spans), unopened: Map::default() }
+    }
+
+    /// Makes weak what a halted program alone keeps strong, which is all that these refs do not lead to. That is the refs
+    /// inside this process's values, which its heirs count too, and its borrows. A new ref makes a borrow strong again.
+    pub fn weaken_all_except(&mut self, ctx: &Context, wanted: impl IntoIterator<Item = Span>) {
+        let mut walk = self.walk_from(wanted);
+        walk.by_ref().for_each(drop);
+        let reached = walk.unopened;
+        let (owned, borrowed): (Vec<_>, Vec<_>) = self.table.iter().map(|(id, _)| id).partition(|&id| self.owns(id));
+        for id in owned {
+            let is_wanted = |index| reached.get(&id).is_some_and(|unopened| !unopened.contains_key(&index));
+            let weakened = self.table[id].weaken_nested_refs_unless(is_wanted);
+            if !weakened.is_empty() {
+                self.weaken(ctx, &weakened);
+                self.on_saved_record_changed(id);
+            }
+        }
+        for id in borrowed {
+            if self.table.get_mut(id).is_some_and(|record| record.set_demoted(!reached.contains_key(&id))) {
+                self.borrowed.on_released(id);
+            }
+        }
     }
 }
 

@@ -6,6 +6,10 @@ use crate::owner::objects::{Objects, Record};
 use crate::protocol::ids::{OwnerId, RecordId, Span};
 use crate::{Map, Set};
 
+fn whole(id: RecordId) -> Span {
+    id.span(0..Span::WEAK_FROM)
+}
+
 impl Tasks {
     pub fn unfinished(&self) -> impl Iterator<Item = (RecordId, &Task)> {
         self.table.iter().filter(|(_, task)| task.is_unfinished())
@@ -74,6 +78,12 @@ impl Tasks {
         Some(found)
     }
 
+    /// The refs of other processes to this worker's objects, and those of its unfinished tasks.
+    pub fn refs_in_use(&self, objects: &Objects) -> Vec<Span> {
+        let of_tasks = self.unfinished().flat_map(|(id, task)| self.needs_of(task).chain([whole(id)]));
+        objects.borrowers().spans().chain(objects.escaped()).chain(of_tasks).collect()
+    }
+
     fn arguments_of<'a>(&'a self, task: &'a Task) -> impl Iterator<Item = Span> {
         self.inputs(task).map(|input| input.span()).chain(task.nested_refs().iter().copied())
     }
@@ -93,7 +103,6 @@ impl Tasks {
         // Whoever has an item that has been yielded does not need the rest of its stream, which may have no end.
         let needs_task = |id: RecordId| id.item == 0 || objects.get(id).is_some_and(Record::is_pending);
         let unfinished = |id: RecordId| self.get(id.task()).filter(|task| task.is_unfinished() && needs_task(id));
-        let whole = |id: RecordId| id.span(0..Span::WEAK_FROM);
         let mut walk = objects.walk_from(records.into_iter().filter(|&id| unfinished(id).is_some()).map(whole));
         let mut found = Set::default();
         while let Some(id) = walk.next() {

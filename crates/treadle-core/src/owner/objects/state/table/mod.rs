@@ -268,7 +268,8 @@ impl ObjectTable {
         let (id, is_created_here) = (span.record, span.record.owner == self.me);
         if let Some(record) = self.get_mut(id) {
             let is_owned = is_created_here || record.counted_by == CountedBy::ThisProcess;
-            let is_new = !is_owned && (record.set_abandoned(false) || !record.refs.covers(span.indices()));
+            let is_new = !is_owned
+                && ((record.set_abandoned(false) | record.set_demoted(false)) || !record.refs.covers(span.indices()));
             record.refs.add(span.indices());
             return is_new.then_some(NewBorrow::MoreObjects);
         }

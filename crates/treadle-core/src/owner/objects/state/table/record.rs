@@ -54,6 +54,8 @@ pub(super) struct RareFields {
     pub possibly_freed: RefCounts,
     /// For a borrowed record, its refs are not registered, since they are provisional or belong to a program that has been halted.
     pub is_abandoned: bool,
+    /// For a borrowed record, its refs are registered as weak ones, since the strong ones belong to a program that has been halted.
+    pub is_demoted: bool,
     /// For a record that the driver borrows or has inherited, it has had only refs that were taken on behalf of workers, and
     /// nobody has missed a read of it. Those workers wait for no confirmation, so its creator may have freed it.
     pub is_dormant: bool,
@@ -524,8 +526,14 @@ impl Record {
 
     /// Makes weak the refs inside each piece that has only weak refs. Returns them as they were, for the caller to recount.
     pub fn weaken_nested_refs(&mut self) -> Vec<Span> {
+        self.weaken_nested_refs_unless(|_| true)
+    }
+
+    /// The same, but a piece's strong refs count only if it `is_wanted`.
+    pub fn weaken_nested_refs_unless(&mut self, is_wanted: impl Fn(u32) -> bool) -> Vec<Span> {
         let nested = self.rare.iter_mut().flat_map(|rare| &mut rare.nested);
-        let spans = nested.filter(|(index, _)| !self.refs.contains(*index)).flat_map(|(_, spans)| spans);
+        let unwanted = nested.filter(|(index, _)| !(self.refs.contains(*index) && is_wanted(*index)));
+        let spans = unwanted.flat_map(|(_, spans)| spans);
         spans.filter(|span| !span.is_weak()).map(|span| mem::replace(span, span.weak())).collect()
     }
 
@@ -557,6 +565,15 @@ impl Record {
     }
 
     /// Returns whether that is a change.
+    pub fn set_demoted(&mut self, is_demoted: bool) -> bool {
+        let is_change = self.rare_is(|rare| rare.is_demoted) != is_demoted;
+        if is_change {
+            self.rare().is_demoted = is_demoted;
+        }
+        is_change
+    }
+
+    /// Returns whether that is a change.
     pub fn set_dormant(&mut self, is_dormant: bool) -> bool {
         let is_change = self.is_dormant() != is_dormant;
         if is_change {
@@ -580,8 +597,12 @@ impl Record {
 
     /// Marks exactly the objects that have refs as registered. Returns the objects added, and the objects removed.
     pub fn update_registered(&mut self) -> (Vec<Range<u32>>, Vec<Range<u32>>) {
-        let RareFields { registered, is_abandoned, .. } = &mut **self.rare.get_or_insert_default();
-        let refs = if *is_abandoned { &RefCounts::default() } else { &self.refs };
+        let RareFields { registered, is_abandoned, is_demoted, .. } = &mut **self.rare.get_or_insert_default();
+        let mut instead = RefCounts::default();
+        if *is_demoted && !*is_abandoned {
+            self.refs.runs().for_each(|(it, _)| instead.add(it.start | Span::WEAK_FROM..it.end | Span::WEAK_FROM));
+        }
+        let refs = if *is_abandoned || *is_demoted { &instead } else { &self.refs };
         let added = refs.without(registered);
         added.iter().for_each(|indices| registered.add(indices.clone()));
         let removed = registered.without(refs);
