@@ -28,6 +28,10 @@ was rejected, because a subtask that is meant to run for ever would keep the res
 A rerun that lacked memory or a process now waits for its subtasks too. A leftover can be interrupted while it writes. One that ignores
 its cancellation keeps the rerun waiting. Threads that a rerun leaves behind are not tasks, and are not covered.
 
+**That leak is open,** at up to one thread in 8 s. Two cures were weighed, and neither was built. Retiring the worker after such a try ends a thread
+that is only slow, which may be rewriting a file that the first run had finished, and no later try would finish it either. Waiting for the thread
+as for a subtask would hold up for minutes a rerun whose thread hangs on a dead connection, although its next try succeeds at once today.
+
 ## The test
 
 `test_the_endless_grandchild_of_a_rerun_that_timed_out_is_its_only_one_and_ends_with_the_result` in `tests/faults/test_hindered_reruns.py`.

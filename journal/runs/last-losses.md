@@ -1,6 +1,6 @@
 # Log: the last cures of lost data and wrong answers
 
-**This is about commit 7be861fa, which [was not released](../unreleased-work.md).**
+**But for its last section, this is about commit 7be861fa, which [was not released](../unreleased-work.md).**
 
 A tester who wrote none of them checked the ten commits from 9cab4ed9 to 25dd0d8d, and then built six cures that had only been argued. The machine's 32 cores had a load of 17 to 270.
 
@@ -33,3 +33,17 @@ Three older tests relied on what was cured. Two on full disks now pass an argume
 `the_driver_does_not_run_a_task_that_its_silent_creator_may_have_dropped_with_its_arguments` demanded that a cut-off worker free its `put`, and now demands that once the cut has healed.
 
 Of 6,500 fresh seeds, over four successive builds, 49238342 and 49439212 failed, with a task that was started again too early. Both fail without these cures too.
+
+## The reproducers, run again at 5b1800d0
+
+The review of b26e5de2 had four scripts for losses and wrong answers that its README did not list. Each ran once, unchanged, with only loopback, on 7 cores of a busy machine.
+All five cases passed, so none had to be judged as a refusal or as the nature of separate processes. Their controls were not run.
+
+| Script | Result |
+|---|---|
+| An ended write overwrites a later one on MinIO, and its case for uploads that are left behind | The folder had only what the last job wrote. |
+| Spilling to a tmpfs gets the node killed | The node kept what it had saved. |
+| Ray Data's `groupby` splits groups of integer and float keys | Each key had one group. |
+| A reloaded module mixes old and new code | All eight tasks had the driver's value. |
+
+`make demo` moved 1,690,000 objects, and every byte was right. That was in an existing checkout, with the first half of [a later fix](../bugs/halted-worker-kept-actors-for-reruns.md), and not in a fresh clone.

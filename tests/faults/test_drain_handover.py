@@ -451,6 +451,33 @@ def test_a_drain_waits_for_an_actor_whose_handle_is_in_a_needed_actor(gate):
             registry.clear.remote()
 
 
+def test_what_is_kept_for_a_rerun_keeps_no_actor_whose_handle_a_halted_task_has(gate):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        keeper_class, make = pinned(Keeper, staying), pinned(treadle.remote(lambda _: VALUES[2]), staying)
+        registry, drivers = keeper_class.remote(), keeper_class.remote()
+
+        def work(borrowed):
+            own, needed = keeper_class.remote(), keeper_class.remote()
+            settings = treadle.put([own, borrowed])
+            result = make.remote([settings])
+            treadle.wait([result])
+            pids = treadle.get([own.pid.remote(), borrowed.pid.remote()])
+            treadle.get(registry.add.remote([pids, result, needed]))
+            gate.hold()
+
+        pinned(run, leaving).remote(work, drivers)
+        del drivers
+        gate.wait_for()
+        [[pids, result, needed]] = treadle.get(registry.all.remote())
+        with draining_past_its_timeout(fleet, leaving):
+            eventually(lambda: all(map(is_gone, pids)))
+            assert treadle.get(needed.add.remote(0)) == 1
+            del needed
+            registry.clear.remote()
+        assert treadle.get(result) == VALUES[2]
+
+
 @pytest.mark.parametrize("end", ["exits", "is killed"])
 def test_an_actor_that_ends_with_its_owner_hands_over_its_puts(end, gate):
     with connected_fleet(2):
