@@ -41,3 +41,4 @@ It does none of this while a ref is on its way to another process, which can las
 ## The test
 
 `halted_creators.rs` among the simulator's staged faults, and `test_what_is_kept_for_a_rerun_keeps_no_actor_whose_handle_a_halted_task_has`.
+The seed passes at e1937175 with this fix applied.
