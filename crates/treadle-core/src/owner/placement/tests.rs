@@ -244,3 +244,33 @@ fn the_reader_of_a_hot_index_starts_before_the_readers_that_were_submitted_earli
     let mut round = placement.begin_round(&mut ctx, &objects, 0).expect("tasks have been queued");
     assert_eq!(placement.next_offer(&mut ctx, &mut round), Some((15, sample_node(2))));
 }
+
+#[test]
+fn readers_that_are_dear_to_move_wait_for_a_suspect_node_until_it_is_given_up_on() {
+    let sink = sample_node(2);
+    for (piece_bytes, is_suspect_first, waits) in
+        [(4 << 20, true, true), (4 << 20, false, true), (8 << 10, true, false)]
+    {
+        let mut scheduler = Scheduler::new(Strategy::Default);
+        let Scheduler { ctx, objects, .. } = &mut scheduler;
+        let inputs = Vec::from_iter((100..116).map(|serial| ctx.own_record(serial).object(0)));
+        for input in &inputs {
+            let (striping, sample) = (Striping::of_stage([sink, sample_node(3)]), stored_on(0, [4, 2]));
+            let stored =
+                Arc::new(ReplicaLocations { pieces: 2, bytes: 2 * piece_bytes, striping, ..(*sample).clone() });
+            objects.create(input.record, 2);
+            objects.resolve(ctx, input.record, RecordState::Stored(stored));
+        }
+        let place_at = |scheduler: &mut Scheduler, health, count| {
+            scheduler.ctx.set_health(&[sink.into()], health);
+            scheduler.placement.update_candidates(&mut scheduler.ctx);
+            scheduler.place(count, &inputs)
+        };
+        let health = if is_suspect_first { Health::Suspect } else { Health::Healthy };
+        assert_eq!(place_at(&mut scheduler, health, 40).iter().all(|&node| node == sink), waits);
+        if waits {
+            assert_eq!(place_at(&mut scheduler, Health::Suspect, 0), []);
+            assert!(!place_at(&mut scheduler, Health::GivenUp, 0).is_empty());
+        }
+    }
+}
