@@ -453,7 +453,7 @@ mod tests {
         fixture.co_holder_answers(0, MemberStatus::Alive);
         for is_complete in [false, true] {
             assert!(!fixture.leaves_at_next_tick());
-            assert!(matches!(sent_to_nodes(&mut fixture.ctx)[..], [(_, NodeToNode::VerifyReplicas)]));
+            assert!(matches!(sent_to_nodes(&mut fixture.ctx)[..], [(_, NodeToNode::VerifyReplicas { .. })]));
             fixture.replicator.on_replicas_verified(&fixture.ctx, node(1), is_complete);
             assert_eq!(fixture.leaves_at_next_tick(), is_complete);
             for _ in 0..RETRY_REPAIR_AFTER.div_duration_f32(TICK) as u32 {

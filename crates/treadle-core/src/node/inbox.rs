@@ -454,7 +454,7 @@ impl Node {
             NodeToNode::ReplicaLost { attempt_id, indices } => {
                 replicator.on_replica_lost(ctx, store, node, &StripeId { attempt_id, indices });
             }
-            NodeToNode::VerifyReplicas => replicator.on_verify_replicas(cluster.peers(), node),
+            NodeToNode::VerifyReplicas { within } => replicator.on_verify_replicas(ctx, cluster.peers(), node, within),
             NodeToNode::ReplicasVerified { is_complete } => replicator.on_replicas_verified(ctx, node, is_complete),
             NodeToNode::AwaitRepairs { id, state, absent } => {
                 // The joining node's state is merged first, so that the next assessment counts it as a target.

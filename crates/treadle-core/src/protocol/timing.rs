@@ -574,6 +574,8 @@ pub const BEAR_WITH_LAST_SINK_FOR: Duration = Duration::from_millis(1500);
 pub const JUDGE_BACKLOG_AFTER: Duration = Duration::from_millis(2500);
 /// A stage's pieces are fetched from their makers if their sink has not sent them in this time.
 pub const ASK_MAKERS_AFTER: Duration = Duration::from_secs(3);
+/// A fetch that has had no answer in this time no longer keeps other holders from being asked.
+pub const FETCH_HOLDS_ITS_PLACE_FOR: Duration = Duration::from_secs(2);
 /// A node whose outboxes have had a result for this long makes few more until it has caught up.
 pub const OUTBOXES_ARE_BEHIND_AFTER: Duration = HOLD_STRIPES_FOR.saturating_mul(2);
 /// A node that takes a stripe within this time of most others is not late.

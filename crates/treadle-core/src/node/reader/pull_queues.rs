@@ -4,9 +4,13 @@
 //! a time, within a byte window for each source, and only while their reader keeps up. Readers take turns. A bulk read
 //! therefore never has much in flight, and an ordinary read never waits behind more than a window.
 //!
+//! The other nodes also share one window, in which they take turns. The reader of a lost sink asks hundreds of makers, and
+//! their answers together would take all of its machine's memory, network and core.
+//!
 //! This module neither chooses sources nor sends anything. `sources` and `puller` do that.
 
 use std::collections::VecDeque;
+use std::iter;
 use std::time::Duration;
 
 use super::gather::Purpose;
@@ -17,11 +21,14 @@ use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::message::{FetchOptions, Redirect, RequestId};
 use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
+use crate::protocol::timing::FETCH_HOLDS_ITS_PLACE_FOR;
 
 /// The size of one step of a bulk read: one fetch, one load from the disk, or one range of a large spilled piece.
 pub(super) const STEP_BYTES: u64 = 4 << 20;
 /// At most this much may be in flight to one source for paced requests, or one piece if that is more.
 const WINDOW_BYTES: u64 = 4 * STEP_BYTES;
+/// The size of the window that the other nodes share, for each of this node's CPUs. No batch takes more than a step of it.
+const SHARED_WINDOW_BYTES: u64 = 8 * STEP_BYTES;
 /// A request searches this many queues for one to join. If it finds none it starts another queue, which is only less
 /// efficient.
 const QUEUES_SEARCHED: usize = 32;
@@ -50,12 +57,15 @@ pub(super) struct PullQueues {
     in_flight: Map<RequestId, PullBatch>,
     /// The requests that wait to be retried, each with the time of its retry.
     backing_off: Vec<(Time, PullRequest)>,
+    last_turn: u64,
 }
 
 #[derive(Debug, Default)]
 struct SourceQueues {
     /// How much of the window is in use.
     charged_bytes: u64,
+    /// The source with the least is the next to have a place in the shared window.
+    turn: u64,
     immediate: VecDeque<Queue>,
     /// The paced queues, in the order in which they get their turns.
     paced: VecDeque<Queue>,
@@ -80,6 +90,12 @@ pub(super) struct PullBatch {
 }
 
 impl PullBatch {
+    /// Returns how much of the shared window the batch takes. An old one takes none, or a few slow holders could fill it.
+    fn shared_bytes(&self, now: Time, scale: Scale) -> u64 {
+        let counts = matches!(self.source, Source::Holder(_)) && now - self.sent_at < FETCH_HOLDS_ITS_PLACE_FOR;
+        if counts { self.charged_bytes.min(scale.of(STEP_BYTES)) } else { 0 }
+    }
+
     /// Returns `None` if the batch's time says nothing about a peer's speed. A node to which this node was redirected
     /// may itself be waiting for the piece.
     pub fn transfer(&self, now: Time) -> Option<(NodeId, Transfer)> {
@@ -97,7 +113,10 @@ impl PullQueues {
         let waits = request.is_paced && options.offset == 0;
         // The disk's byte credit is accounted by reader, so each of the disk's batches is for one reader.
         let reader = (source == Source::Disk || waits).then(|| request.target.purpose());
-        let queues = self.sources.entry(source).or_default();
+        let queues = self.sources.entry(source).or_insert_with(|| {
+            self.last_turn += 1;
+            SourceQueues { turn: self.last_turn, ..SourceQueues::default() }
+        });
         let queues = if waits { &mut queues.paced } else { &mut queues.immediate };
         let is_its = |queue: &&mut Queue| queue.options == options && queue.reader == reader;
         match queues.iter_mut().rev().take(QUEUES_SEARCHED).find(is_its) {
@@ -111,12 +130,39 @@ impl PullQueues {
 
     /// Returns the batches that may be sent now. The caller must give each batch back to `mark_in_flight` or to
     /// `discard`.
-    pub fn take_ready(&mut self, now: Time, scale: Scale, is_paused: impl Fn(Purpose) -> bool) -> Vec<PullBatch> {
-        let mut batches = Vec::new();
-        self.sources.retain(|&source, queues| {
-            queues.take_ready(now, scale, source, &is_paused, &mut batches);
-            queues.charged_bytes > 0 || !queues.paced.is_empty()
-        });
+    pub fn take_ready(
+        &mut self,
+        now: Time,
+        (scale, cpus): (Scale, usize),
+        is_paused: impl Fn(Purpose) -> bool,
+    ) -> Vec<PullBatch> {
+        let (mut batches, mut holders) = (Vec::new(), Vec::new());
+        for (&source, queues) in &mut self.sources {
+            queues.take_immediate(now, scale, source, &mut batches);
+            match source {
+                Source::Holder(_) => holders.extend((!queues.paced.is_empty()).then_some((source, queues))),
+                _ => batches.extend(iter::from_fn(|| queues.take_step(now, scale, source, &is_paused))),
+            }
+        }
+        if !holders.is_empty() {
+            let window = scale.of(SHARED_WINDOW_BYTES) * cpus.max(1) as u64;
+            let mut used: u64 = self.in_flight.values().chain(&batches).map(|it| it.shared_bytes(now, scale)).sum();
+            if used < window {
+                holders.sort_unstable_by_key(|(_, queues)| queues.turn);
+            }
+            let mut holders = VecDeque::from(holders);
+            while used < window
+                && let Some((source, queues)) = holders.pop_front()
+            {
+                if let Some(batch) = queues.take_step(now, scale, source, &is_paused) {
+                    (used, self.last_turn) = (used + batch.shared_bytes(now, scale), self.last_turn + 1);
+                    queues.turn = self.last_turn;
+                    batches.push(batch);
+                    holders.push_back((source, queues));
+                }
+            }
+        }
+        self.sources.retain(|_, queues| queues.charged_bytes > 0 || !queues.paced.is_empty());
         batches
     }
 
@@ -205,16 +251,8 @@ impl PullQueues {
 }
 
 impl SourceQueues {
-    fn take_ready(
-        &mut self,
-        now: Time,
-        scale: Scale,
-        source: Source,
-        is_paused: impl Fn(Purpose) -> bool,
-        out: &mut Vec<PullBatch>,
-    ) {
-        let step = scale.of(STEP_BYTES);
-        let most_bytes = if source == Source::Disk { step } else { u64::MAX };
+    fn take_immediate(&mut self, now: Time, scale: Scale, source: Source, out: &mut Vec<PullBatch>) {
+        let most_bytes = if source == Source::Disk { scale.of(STEP_BYTES) } else { u64::MAX };
         for mut queue in self.immediate.drain(..) {
             while !queue.requests.is_empty() {
                 let batch = queue.take_batch(now, source, most_bytes, false);
@@ -222,16 +260,27 @@ impl SourceQueues {
                 out.push(batch);
             }
         }
+    }
+
+    /// Takes the next paced batch, if this source's own window has room for it.
+    fn take_step(
+        &mut self,
+        now: Time,
+        scale: Scale,
+        source: Source,
+        is_paused: impl Fn(Purpose) -> bool,
+    ) -> Option<PullBatch> {
+        let step = scale.of(STEP_BYTES);
+        if self.charged_bytes + step > scale.of(WINDOW_BYTES) {
+            return None;
+        }
         let is_queue_paused = |queue: &Queue| queue.reader.is_some_and(&is_paused);
         let may_go = |queue: &Queue| queue.requests[0].caching == CacheUse::Shared || !is_queue_paused(queue);
-        while self.charged_bytes + step <= scale.of(WINDOW_BYTES)
-            && let Some(mut queue) = self.paced.iter().position(may_go).and_then(|turn| self.paced.remove(turn))
-        {
-            let batch = queue.take_batch(now, source, step, is_queue_paused(&queue));
-            self.charged_bytes += batch.charged_bytes;
-            out.push(batch);
-            self.paced.extend((!queue.requests.is_empty()).then_some(queue));
-        }
+        let mut queue = self.paced.remove(self.paced.iter().position(may_go)?)?;
+        let batch = queue.take_batch(now, source, step, is_queue_paused(&queue));
+        self.charged_bytes += batch.charged_bytes;
+        self.paced.extend((!queue.requests.is_empty()).then_some(queue));
+        Some(batch)
     }
 }
 
@@ -262,6 +311,10 @@ mod tests {
     const NOW: Time = Time(0);
     const MIB: u64 = 1 << 20;
 
+    fn one_cpu() -> (Scale, usize) {
+        (Scale::default(), 1)
+    }
+
     fn holder() -> Source {
         Source::Holder(NodeId::from_bits(1))
     }
@@ -288,28 +341,48 @@ mod tests {
     fn ordinary_requests_of_many_readers_go_to_a_node_as_one() {
         let mut pulls = PullQueues::default();
         (0..2000).for_each(|task| pulls.enqueue(holder(), FetchOptions::default(), request(task, 40 << 10)));
-        assert_eq!(pulls.take_ready(NOW, Scale::default(), |_| true).len(), 1);
+        assert_eq!(pulls.take_ready(NOW, one_cpu(), |_| true).len(), 1);
         assert_eq!(pulls.sources().count(), 0);
     }
 
     #[test]
     fn bulk_reads_share_one_window_in_turn() {
         let mut pulls = with_bulk_reads(3);
-        let batches = pulls.take_ready(NOW, Scale::default(), |_| false);
+        let batches = pulls.take_ready(NOW, one_cpu(), |_| false);
         assert_eq!(tasks_of(&batches), [0, 1, 2, 0]);
         assert_eq!(batches.iter().map(|batch| batch.requests.len() as u64 * MIB).sum::<u64>(), WINDOW_BYTES);
-        assert!(pulls.take_ready(NOW, Scale::default(), |_| false).is_empty());
+        assert!(pulls.take_ready(NOW, one_cpu(), |_| false).is_empty());
         pulls.discard(&batches[0]);
-        assert_eq!(tasks_of(&pulls.take_ready(NOW, Scale::default(), |_| false)), [1]);
+        assert_eq!(tasks_of(&pulls.take_ready(NOW, one_cpu(), |_| false)), [1]);
+    }
+
+    #[test]
+    fn hundreds_of_holders_take_turns_in_one_window_which_those_that_never_answer_do_not_keep() {
+        let (mut pulls, mut ids) = (PullQueues::default(), (0..).map(RequestId));
+        let holders = Vec::from_iter((0..300).map(|nth| Source::Holder(NodeId::from_bits(nth))));
+        for &holder in &holders {
+            (0..8).for_each(|_| pulls.enqueue(holder, FetchOptions::default(), paced(0, MIB)));
+        }
+        let mut send = |pulls: &mut PullQueues, now| {
+            let batches = pulls.take_ready(now, one_cpu(), |_| false);
+            let asked = Vec::from_iter(batches.iter().map(|batch| batch.source));
+            batches.into_iter().zip(&mut ids).for_each(|(batch, id)| pulls.mark_in_flight(id, batch));
+            asked
+        };
+        assert_eq!(send(&mut pulls, NOW), holders[..8]);
+        assert_eq!(send(&mut pulls, NOW), []);
+        pulls.complete(RequestId(0));
+        assert_eq!(send(&mut pulls, NOW), holders[8..9]);
+        assert_eq!(send(&mut pulls, NOW + FETCH_HOLDS_ITS_PLACE_FOR), holders[9..17]);
     }
 
     #[test]
     fn a_small_read_and_the_next_range_of_a_piece_pass_a_full_window() {
         let mut pulls = with_bulk_reads(1);
-        let _in_flight = pulls.take_ready(NOW, Scale::default(), |_| false);
+        let _in_flight = pulls.take_ready(NOW, one_cpu(), |_| false);
         pulls.enqueue(holder(), FetchOptions::default(), request(7, 100));
         pulls.enqueue(holder(), FetchOptions { offset: STEP_BYTES, ..FetchOptions::default() }, paced(8, 100 * MIB));
-        assert_eq!(tasks_of(&pulls.take_ready(NOW, Scale::default(), |_| true)), [7, 8]);
+        assert_eq!(tasks_of(&pulls.take_ready(NOW, one_cpu(), |_| true)), [7, 8]);
     }
 
     #[test]
@@ -318,20 +391,20 @@ mod tests {
         let mut shared = paced(0, MIB);
         shared.caching = CacheUse::Shared;
         pulls.enqueue(holder(), FetchOptions::default(), shared);
-        let batches = pulls.take_ready(NOW, Scale::default(), |reader| reader == paused);
+        let batches = pulls.take_ready(NOW, one_cpu(), |reader| reader == paused);
         assert_eq!((tasks_of(&batches), batches[0].requests.len()), (vec![0, 1, 1, 1], 1));
     }
 
     #[test]
     fn a_cancelled_source_gives_back_what_was_sent_and_what_was_waiting() {
         let mut pulls = with_bulk_reads(1);
-        for (id, batch) in (0..).map(RequestId).zip(pulls.take_ready(NOW, Scale::default(), |_| false)) {
+        for (id, batch) in (0..).map(RequestId).zip(pulls.take_ready(NOW, one_cpu(), |_| false)) {
             pulls.mark_in_flight(id, batch);
         }
         let cancelled = pulls.cancel(NOW, |_, _, _| true);
         assert_eq!(cancelled.iter().map(|batch| batch.requests.len()).sum::<usize>(), 1000);
         assert!(
-            pulls.complete(RequestId(0)).is_none() && pulls.take_ready(NOW, Scale::default(), |_| false).is_empty()
+            pulls.complete(RequestId(0)).is_none() && pulls.take_ready(NOW, one_cpu(), |_| false).is_empty()
         );
         assert_eq!(pulls.sources().count(), 0);
     }

@@ -5,9 +5,12 @@
 //! for each. A node takes its answer back if it finds a shortage later. Meanwhile the joining node takes work and
 //! replicas like any other node.
 //!
-//! A node that does not answer is waited for until it is listed as silent. It is then *absent*, and the question is
-//! asked afresh, so that the owners can say whether the cluster can do without it. Nothing else is excused, so the wait
-//! lasts for as long as a replica cannot be replaced.
+//! A node that does not answer is waited for until it is listed as silent. It is then *absent*, and the owners must say
+//! whether the cluster can do without it. Nothing else is excused, so the wait lasts for as long as a replica cannot be
+//! replaced.
+//!
+//! Nothing begins the wait afresh. Answers from before a loss are kept, and are confirmed together once nothing else is
+//! awaited, which takes one exchange and reads no replica. A node that comes back costs only its own answer.
 //!
 //! A driver whose own node is absent or dead cannot be asked. While only one machine is missing, each of its objects
 //! has a holder that speaks for it. Otherwise the driver is waited for, until it is heard again or its job is stopped.
@@ -20,27 +23,30 @@ use crate::protocol::message::RequestId;
 use crate::protocol::report::Obstacle;
 use crate::{Map, Set};
 
-/// A joining node watches at most this many nodes, and has at most this many questions open that have had no answer at all.
-/// It does not wait for one node's obstacle to go before it asks the next, since each later question has the stores read again.
+/// A joining node has at most this many questions open to nodes that have never answered it, and watches those nodes.
 const QUESTIONS_AT_ONCE: usize = 64;
+/// It watches only this many of the nodes that have said why it must wait, which may be all of them for minutes.
+const HELD_UP_WATCHED: usize = 4;
 
 #[derive(Debug, Default)]
 pub(super) enum CatchUp {
     #[default]
     NotBegun,
-    UnderWay(Round),
+    UnderWay(Progress),
     Done,
 }
 
-/// One question, which is asked of every node that is not absent.
 #[derive(Debug)]
-pub(super) struct Round {
+pub(super) struct Progress {
+    /// The question about `absent` as it is now. Ids increase.
     id: RequestId,
+    /// The first question since the latest loss. Answers to earlier ones must be confirmed.
+    counts_from: RequestId,
     absent: Set<NodeId>,
     /// The nodes of the drivers that are waited for because they cannot be asked.
     lost_hosts: Set<NodeId>,
-    /// The nodes that have been asked, each with what it last gave as the reason to wait.
-    answers: Map<NodeId, Option<Obstacle>>,
+    /// The nodes that have been asked, each with its question and with what it last gave as the reason to wait.
+    answers: Map<NodeId, (RequestId, Option<Obstacle>)>,
 }
 
 #[derive(Debug)]
@@ -54,7 +60,7 @@ impl CatchUp {
     /// A node catches up only once.
     pub fn start(&mut self, ctx: &mut Context) {
         if matches!(self, Self::NotBegun) {
-            *self = Self::UnderWay(Round::new(ctx, Set::default(), Set::default()));
+            *self = Self::UnderWay(Progress::new(ctx));
         }
     }
 
@@ -64,15 +70,15 @@ impl CatchUp {
 
     /// Returns the most telling of the reasons to wait, with the node that gave it.
     pub fn obstacle(&self) -> Option<(Obstacle, NodeId)> {
-        let Self::UnderWay(round) = self else { return None };
-        round.awaited().chain(round.lost_hosts.iter().map(|&node| (Obstacle::DriverOutOfReach, node))).max()
+        let Self::UnderWay(progress) = self else { return None };
+        progress.awaited().chain(progress.lost_hosts.iter().map(|&node| (Obstacle::DriverOutOfReach, node))).max()
     }
 
     pub fn on_answer(&mut self, node: NodeId, id: RequestId, obstacle: Option<Obstacle>) {
-        if let Self::UnderWay(round) = self
-            && round.id == id
+        if let Self::UnderWay(progress) = self
+            && let Some(answer) = progress.answers.get_mut(&node).filter(|answer| answer.0 == id)
         {
-            round.answers.entry(node).and_modify(|answer| *answer = obstacle);
+            answer.1 = obstacle;
         }
     }
 
@@ -87,8 +93,11 @@ impl CatchUp {
         let (absent, present) = members.map(|state| state.member.id).partition(is_absent);
         let lost_hosts = lost_hosts(peers, &absent);
         let question = self.advance(ctx, &present, absent, lost_hosts);
-        if let Self::UnderWay(round) = self {
-            round.watched().for_each(|node| peers.watch(ctx, node));
+        if let Self::UnderWay(progress) = self {
+            // Only a node that is watched can be found absent.
+            let listed = progress.awaited().map(|(_, node)| node).filter(|&node| !peers.status(node).is_running());
+            let watched = Vec::from_iter(progress.watched().chain(listed.take(QUESTIONS_AT_ONCE)));
+            watched.into_iter().for_each(|node| peers.watch(ctx, node));
         }
         question
     }
@@ -100,20 +109,25 @@ impl CatchUp {
         absent: Set<NodeId>,
         lost_hosts: Set<NodeId>,
     ) -> Option<Question> {
-        let Self::UnderWay(round) = self else { return None };
-        // A node that has died since it was asked may have taken replicas with it, which the others must look for.
-        let has_lost_a_node = round.answers.keys().any(|node| !present.contains(node));
-        if round.absent != absent || round.lost_hosts != lost_hosts || has_lost_a_node {
-            *round = Round::new(ctx, absent, lost_hosts);
+        let Self::UnderWay(progress) = self else { return None };
+        progress.note_changes(ctx, present, absent, lost_hosts);
+        let unasked = present.iter().copied().filter(|node| !progress.answers.contains_key(node));
+        let mut to = Vec::from_iter(unasked.take(QUESTIONS_AT_ONCE.saturating_sub(progress.unanswered().count())));
+        // What an owner cannot do without may have come back.
+        let is_outdated = |id, obstacle| id != progress.id && obstacle == Some(Obstacle::ReplicasOutOfReach);
+        to.extend(progress.answers.iter().filter(|(_, it)| is_outdated(it.0, it.1)).map(|(&node, _)| node));
+        if to.is_empty() && progress.awaited().next().is_none() {
+            to.extend(progress.answers.iter().filter(|(_, it)| it.0 < progress.counts_from).map(|(&node, _)| node));
+            if to.is_empty() && progress.lost_hosts.is_empty() {
+                *self = Self::Done;
+                return None;
+            }
         }
-        let unasked = present.iter().copied().filter(|node| !round.answers.contains_key(node));
-        let to: Vec<NodeId> = unasked.take(QUESTIONS_AT_ONCE.saturating_sub(round.unanswered().count())).collect();
-        round.answers.extend(to.iter().map(|&node| (node, Some(Obstacle::NoAnswer))));
-        if round.awaited().next().is_none() && round.lost_hosts.is_empty() {
-            *self = Self::Done;
-            return None;
-        }
-        Some(Question { id: round.id, absent: round.absent.iter().copied().collect(), to })
+        progress.answers.extend(to.iter().map(|&node| (node, (progress.id, Some(Obstacle::NoAnswer)))));
+        // Members tell by this order that two joining nodes ask the same.
+        let mut absent = Vec::from_iter(progress.absent.iter().copied());
+        absent.sort_unstable();
+        Some(Question { id: progress.id, absent, to })
     }
 }
 
@@ -128,9 +142,23 @@ fn lost_hosts(peers: &Peers, absent: &Set<NodeId>) -> Set<NodeId> {
     peers.membership().nodes_of_drivers().filter(|node| is_second_loss && is_lost(node)).collect()
 }
 
-impl Round {
-    fn new(ctx: &mut Context, absent: Set<NodeId>, lost_hosts: Set<NodeId>) -> Self {
-        Self { id: ctx.new_request_id(), absent, lost_hosts, answers: Map::default() }
+impl Progress {
+    fn new(ctx: &mut Context) -> Self {
+        let (id, (absent, lost_hosts, answers)) = (ctx.new_request_id(), Default::default());
+        Self { id, counts_from: id, absent, lost_hosts, answers }
+    }
+
+    fn note_changes(&mut self, ctx: &mut Context, present: &Set<NodeId>, absent: Set<NodeId>, lost_hosts: Set<NodeId>) {
+        // A node that has died since it was asked may have taken replicas with it, which the others must look for.
+        let has_lost_a_node = self.answers.extract_if(|node, _| !present.contains(node)).count() > 0;
+        let needs_confirming = has_lost_a_node || !absent.is_subset(&self.absent) || lost_hosts != self.lost_hosts;
+        if needs_confirming || absent != self.absent {
+            self.id = ctx.new_request_id();
+        }
+        if needs_confirming {
+            self.counts_from = self.id;
+        }
+        (self.absent, self.lost_hosts) = (absent, lost_hosts);
     }
 
     fn unanswered(&self) -> impl Iterator<Item = NodeId> {
@@ -139,11 +167,11 @@ impl Round {
 
     fn watched(&self) -> impl Iterator<Item = NodeId> {
         let held_up = self.awaited().filter(|(obstacle, _)| *obstacle != Obstacle::NoAnswer).map(|(_, node)| node);
-        self.unanswered().chain(held_up).take(QUESTIONS_AT_ONCE)
+        self.unanswered().take(QUESTIONS_AT_ONCE).chain(held_up.take(HELD_UP_WATCHED))
     }
 
     fn awaited(&self) -> impl Iterator<Item = (Obstacle, NodeId)> {
-        self.answers.iter().filter_map(|(&node, &obstacle)| Some((obstacle?, node)))
+        self.answers.iter().filter_map(|(&node, &(_, obstacle))| Some((obstacle?, node)))
     }
 }
 
@@ -186,8 +214,32 @@ mod tests {
             to.iter().for_each(|&node| catch_up.on_answer(node, id, Some(Obstacle::Verification)));
             asked += to.len();
         }
-        assert!(matches!(&catch_up, CatchUp::UnderWay(round) if round.watched().count() == QUESTIONS_AT_ONCE));
+        assert!(matches!(&catch_up, CatchUp::UnderWay(progress) if progress.watched().count() == HELD_UP_WATCHED));
         assert_eq!(asked, 200);
+    }
+
+    #[test]
+    fn nodes_that_come_and_go_cost_the_others_one_question_at_the_end() {
+        let ((mut ctx, mut catch_up), mut asked) = (started(), Map::<NodeId, Vec<RequestId>>::default());
+        for tick in 0..100 {
+            let absent = nodes(40 + tick % 7..50);
+            let present = &nodes(0..50) - &absent;
+            let Question { id, to, .. } = catch_up.advance(&mut ctx, &present, absent, nodes(0..0)).expect("one waits");
+            for asked_node in to {
+                asked.entry(asked_node).or_default().push(id);
+                catch_up.on_answer(asked_node, id, (asked_node == node(0)).then_some(Obstacle::Verification));
+            }
+        }
+        assert!(nodes(0..40).iter().all(|node| asked[node].len() == 1));
+        catch_up.on_answer(node(0), asked[&node(0)][0], None);
+        let last = catch_up.advance(&mut ctx, &nodes(0..40), nodes(40..50), nodes(0..0)).expect("it must confirm");
+        assert_eq!(Set::from_iter(last.to.iter().copied()), nodes(0..40));
+        last.to.iter().for_each(|&node| catch_up.on_answer(node, last.id, None));
+
+        let back = catch_up.advance(&mut ctx, &nodes(0..41), nodes(41..50), nodes(0..0)).expect("one has come back");
+        assert_eq!(back.to, [node(40)]);
+        catch_up.on_answer(node(40), back.id, None);
+        assert!(catch_up.advance(&mut ctx, &nodes(0..41), nodes(41..50), nodes(0..0)).is_none());
     }
 
     #[test]

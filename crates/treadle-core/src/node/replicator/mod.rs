@@ -723,12 +723,12 @@ impl Replicator {
 
 /// These methods find damaged replicas, by having this node and the other holders verify theirs.
 impl Replicator {
-    pub fn on_verify_replicas(&mut self, peers: &Peers, co_holder: NodeId) {
-        self.scrubber.on_request(peers, &self.table, co_holder);
+    pub fn on_verify_replicas(&mut self, ctx: &Context, peers: &Peers, co_holder: NodeId, within: Duration) {
+        self.scrubber.on_request(ctx, peers, &self.table, co_holder, within);
     }
 
     pub fn plan_scrubs(&mut self, ctx: &Context, peers: &Peers, store: &Store, has_tasks: bool) {
-        self.scrubber.review_requests(ctx.now(), peers, &self.table, has_tasks);
+        self.scrubber.review_requests(ctx, peers, &self.table, (has_tasks, self.shortfall().to_replace > 0));
         self.scrubber.tick(ctx, store, &self.table);
     }
 
@@ -744,8 +744,8 @@ impl Replicator {
         self.scrubber.on_verified(ctx, store, results);
     }
 
-    /// Returns whether every co-holder that a drain counts on has verified its replicas, in answer to a question that
-    /// was asked at `since` or later. The co-holders that have not are asked to.
+    /// Returns whether every co-holder that a drain counts on has verified its replicas `since` then. The co-holders that
+    /// have not are asked to.
     pub fn have_co_holders_verified(&mut self, ctx: &mut Context, peers: &Peers, since: Time) -> bool {
         let (now, verification) = (ctx.now(), &mut self.co_holder_verification);
         let mut have_all_verified = true;
@@ -801,14 +801,16 @@ impl Replicator {
             false => (!job_records.are_copied(ctx, peers, since)).then_some(Obstacle::JobRecords),
         };
         let verify = |ctx: &mut Context, since| {
-            let mut have_all_verified = true;
+            let mut verified_since = Some(since);
             for node in table.co_holders() {
                 if peers.member(node).is_some() && peers.health(ctx, node) < Health::GivenUp {
-                    have_all_verified &=
-                        !verification.has_failed(ctx.now(), node) && verification.verify(ctx, node, since);
+                    if !verification.has_failed(ctx.now(), node) {
+                        verification.verify(ctx, node, since);
+                    }
+                    verified_since = verified_since.min(verification.verified_since(node));
                 }
             }
-            have_all_verified
+            verified_since
         };
         for (node, id, obstacle) in repair_waiters.tick(ctx, peers, shortage, verify) {
             if node == ctx.me() {

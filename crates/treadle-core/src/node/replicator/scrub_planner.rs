@@ -7,11 +7,12 @@
 //!   freed or has failed.
 //! - In the background, every replica that is older than [`SCRUB_FROM_AGE`] is verified about once in [`SCRUB_EVERY`],
 //!   at an average of no more than [`BACKGROUND_BYTES_PER_SECOND`]. A job whose objects are freed sooner pays nothing.
-//!   While this node has tasks, the `scrubber` lists only those that are older than [`SCRUB_EVERY`].
 //!   However slow its reads are, the background pass spends no more than a tenth of the time on them.
-//! - The requests that a joining node causes share one pass, since together they cover the whole store. While this node has
-//!   tasks, that pass too spends only a tenth of the time reading, after its first [`UNPACED_BYTES`]. Machines join one after
-//!   another, so a pass that closely follows another has only what that one left of those bytes.
+//! - The requests that joining nodes cause share one pass over the whole store, since together they cover it. A pass leaves out
+//!   what has been stored or verified since they joined, so nodes that join together have each replica read about once. A request waits
+//!   for at most the pass that is under way, and the next.
+//! - While the cluster is busy, that pass too spends only a tenth of the time reading, after its first [`UNPACED_BYTES`]. Machines
+//!   join one after another, so a pass that closely follows another has only what that one left of those bytes.
 //! - A *sweep*, which follows any damage on the disk, is not paced, and gives way only to the requests of holders.
 //! - One batch of replicas is read at a time.
 //!
@@ -42,7 +43,7 @@ pub(super) struct ScrubPlanner {
     /// The requests of draining holders, oldest first. They all go before the shared pass, and that before the background one.
     requests: VecDeque<Request>,
     shared: SharedPass,
-    pub is_node_busy: bool,
+    pub is_busy: bool,
     /// The replicas that the sweep has yet to verify.
     sweep: StripeSet,
     /// The replicas that the background pass has yet to verify.
@@ -50,8 +51,8 @@ pub(super) struct ScrubPlanner {
     next_pass_at: Time,
     /// The background pass starts no batch before this time, which keeps it to its rate.
     next_background_batch_at: Time,
-    running: Option<Batch>,
-    /// When each replica was last found intact. Freed replicas are removed when the next background pass begins.
+    running: Option<(Batch, Time)>,
+    /// When the read began that last found each replica intact. Freed replicas are removed when the next background pass begins.
     verified_at: StripeMap<Time>,
 }
 
@@ -67,6 +68,10 @@ struct Request {
 #[derive(Debug, Default)]
 struct SharedPass {
     holders: Vec<NodeId>,
+    /// When the pass has ended, every replica that was here at this time has been read since.
+    covers: Option<Time>,
+    /// The requests that the pass does not cover, each with the time since which it wants the replicas to have been read.
+    later: Vec<(NodeId, Time)>,
     unverified: StripeSet,
     has_failed: bool,
     bytes_read: u64,
@@ -77,8 +82,8 @@ struct SharedPass {
 enum Batch {
     OfOldestRequest,
     Sweep,
-    Shared { started_at: Time },
-    Background { started_at: Time },
+    Shared,
+    Background,
 }
 
 /// Where a replica is.
@@ -107,25 +112,55 @@ impl ScrubPlanner {
         self.requests.push_back(Request { holder, unverified: replicas.into_iter().collect(), is_complete: true });
     }
 
-    /// As [`Self::request`], for a holder that is not about to leave.
-    pub fn request_without_haste(&mut self, holder: NodeId, replicas: impl IntoIterator<Item = StripeId>) {
-        self.shared.has_failed &= !self.shared.holders.is_empty();
-        self.shared.holders.push(holder);
-        replicas.into_iter().for_each(|stripe| self.shared.unverified.insert(stripe, ()));
+    /// Queues the request of a holder that is not about to leave, and that wants every replica to have been read `since` then.
+    pub fn request_without_haste(&mut self, holder: NodeId, since: Time) {
+        // What has failed is read again for the next request.
+        if self.shared.covers >= Some(since) && !self.shared.has_failed {
+            self.shared.holders.push(holder);
+        } else {
+            self.shared.later.push((holder, since));
+        }
+    }
+
+    pub fn has_shared_pass(&self) -> bool {
+        !self.shared.holders.is_empty() || !self.shared.later.is_empty()
+    }
+
+    pub fn is_shared_pass_wanted(&self) -> bool {
+        !self.shared.later.is_empty() && self.shared.holders.is_empty() && self.has_shared_pass_ended()
+    }
+
+    fn has_shared_pass_ended(&self) -> bool {
+        self.shared.unverified.is_empty() && !matches!(self.running, Some((Batch::Shared, _)))
+    }
+
+    /// `replicas` are all that have a co-holder, each with a time before which it was not here.
+    pub fn begin_shared_pass(&mut self, now: Time, replicas: impl IntoIterator<Item = (StripeId, Time)>) {
+        let since = self.shared.later.iter().map(|&(_, since)| since).max().expect("the pass is wanted");
+        let mut covers = now;
+        for (stripe, arrived_at) in replicas {
+            match self.verified_at.get(&stripe).map_or(arrived_at, |&at| at.max(arrived_at)) {
+                at if at > since => covers = covers.min(Time(at.0 - 1)),
+                _ => self.shared.unverified.insert(stripe, ()),
+            }
+        }
+        self.shared.holders = self.shared.later.drain(..).map(|(holder, _)| holder).collect();
+        (self.shared.covers, self.shared.has_failed) = (Some(covers), false);
     }
 
     /// Takes these holders out of the shared pass, and returns them. The caller must make their requests again.
     pub fn withdraw(&mut self, is_in_haste: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        let withdrawn = self.shared.holders.extract_if(.., |holder| is_in_haste(*holder)).collect();
-        if self.shared.holders.is_empty() {
-            self.shared = SharedPass::default();
+        let mut withdrawn = Vec::from_iter(self.shared.holders.extract_if(.., |holder| is_in_haste(*holder)));
+        withdrawn.extend(self.shared.later.extract_if(.., |(holder, _)| is_in_haste(*holder)).map(|it| it.0));
+        if self.shared.holders.is_empty() && !self.has_shared_pass_ended() {
+            (self.shared.unverified, self.shared.covers) = Default::default();
         }
         withdrawn
     }
 
     fn shared_pass_due_at(&self) -> Option<Time> {
         let is_paced =
-            self.is_node_busy && self.shared.bytes_read >= UNPACED_BYTES && !self.shared.unverified.is_empty();
+            self.is_busy && self.shared.bytes_read >= UNPACED_BYTES && !self.shared.unverified.is_empty();
         (!self.shared.holders.is_empty()).then_some(if is_paced { self.shared.next_batch_at } else { Time(0) })
     }
 
@@ -181,14 +216,14 @@ impl ScrubPlanner {
             _ if self.running.is_some() => return Vec::new(),
             Some(request) => (&mut request.unverified, Batch::OfOldestRequest),
             None if is_shared_pass_due == Some(true) => {
-                (&mut self.shared.unverified, Batch::Shared { started_at: now })
+                (&mut self.shared.unverified, Batch::Shared)
             }
             None if !self.sweep.is_empty() => (&mut self.sweep, Batch::Sweep),
             None if is_shared_pass_due.is_none()
                 && now >= self.next_background_batch_at
                 && !self.background.is_empty() =>
             {
-                (&mut self.background, Batch::Background { started_at: now })
+                (&mut self.background, Batch::Background)
             }
             None => return Vec::new(),
         };
@@ -210,30 +245,33 @@ impl ScrubPlanner {
             taken.push(stripe);
         }
         taken.iter().for_each(|stripe| _ = queue.remove(stripe));
-        if let Batch::Shared { .. } = batch {
+        if batch == Batch::Shared {
             if now >= self.shared.next_batch_at + RENEW_UNPACED_BYTES_AFTER {
                 self.shared.bytes_read = 0;
             }
             self.shared.bytes_read += bytes;
-        } else if let Batch::Background { .. } = batch {
+        } else if batch == Batch::Background {
             self.next_background_batch_at = now + time_to_read(bytes, BACKGROUND_BYTES_PER_SECOND);
         }
-        self.running = (!replicas.is_empty()).then_some(batch);
+        self.running = (!replicas.is_empty()).then_some((batch, now));
         replicas
     }
 
     pub fn finish_batch(&mut self, now: Time, results: impl IntoIterator<Item = (StripeId, Verification)>) {
-        let batch = self.running.take().expect("only a batch that was started finishes");
-        if let Batch::Shared { started_at } = batch {
+        let (batch, started_at) = self.running.take().expect("only a batch that was started finishes");
+        if batch == Batch::Shared {
             self.shared.next_batch_at = now + (now - started_at) * REST_FACTOR;
-        } else if let Batch::Background { started_at } = batch {
+        } else if batch == Batch::Background {
             self.next_background_batch_at = self.next_background_batch_at.max(now + (now - started_at) * REST_FACTOR);
         }
         for (stripe, verification) in results {
+            if verification != Verification::Intact {
+                self.verified_at.remove(&stripe);
+            }
             match verification {
-                Verification::Intact => self.verified_at.insert(stripe, now),
+                Verification::Intact => self.verified_at.insert(stripe, started_at),
                 Verification::Failed if batch == Batch::OfOldestRequest => self.requests[0].is_complete = false,
-                Verification::Failed if matches!(batch, Batch::Shared { .. }) => self.shared.has_failed = true,
+                Verification::Failed if batch == Batch::Shared => self.shared.has_failed = true,
                 Verification::Failed | Verification::Gone => {}
             }
         }
@@ -251,13 +289,12 @@ impl ScrubPlanner {
 
     /// The holder whose request has been carried out, if there is one, and whether every replica in it could be read.
     pub fn take_answer(&mut self) -> Option<(NodeId, bool)> {
-        if self.shared.unverified.is_empty()
-            && !matches!(self.running, Some(Batch::Shared { .. }))
+        if self.has_shared_pass_ended()
             && let Some(holder) = self.shared.holders.pop()
         {
             return Some((holder, !self.shared.has_failed));
         }
-        let is_reading = self.running == Some(Batch::OfOldestRequest);
+        let is_reading = matches!(self.running, Some((Batch::OfOldestRequest, _)));
         let request = self.requests.pop_front_if(|request| request.unverified.is_empty() && !is_reading)?;
         Some((request.holder, request.is_complete))
     }
@@ -281,6 +318,11 @@ mod tests {
 
     fn holder() -> NodeId {
         NodeId::from_bits(1)
+    }
+
+    fn begin_pass(planner: &mut ScrubPlanner, now: Time, count: u64) {
+        planner.request_without_haste(holder(), now);
+        planner.begin_shared_pass(now, stripes(count).into_iter().map(|it| (it, Time(0))));
     }
 
     /// Runs one batch of replicas that are each as large as a batch may be, and returns how many it had.
@@ -353,10 +395,45 @@ mod tests {
     }
 
     #[test]
+    fn a_request_for_a_later_joiner_holds_up_no_earlier_one_and_has_only_what_was_read_before_it_read_again() {
+        let (mut planner, later, at) = (ScrubPlanner::default(), NodeId::from_bits(2), |nth| START + TICK * nth);
+        begin_pass(&mut planner, START, 10);
+        let mut reads = 0;
+        for nth in 0..10 {
+            if nth == 2 {
+                planner.request_without_haste(later, at(2));
+            }
+            assert!(!planner.is_shared_pass_wanted());
+            reads += run_batch(&mut planner, at(nth), Verification::Intact);
+        }
+        assert_eq!((reads, planner.take_answer(), planner.take_answer()), (10, Some((holder(), true)), None));
+
+        let arrived_at = |it: &StripeId| if it.attempt_id.record.serial < 11 { at(1) } else { at(5) };
+        planner.begin_shared_pass(at(10), stripes(20).into_iter().map(|it| (it.clone(), arrived_at(&it))));
+        assert!(planner.shared.unverified.iter().map(|it| it.attempt_id.record.serial).eq([0, 1, 2, 10]));
+        while run_batch(&mut planner, at(10), Verification::Intact) > 0 {}
+        assert_eq!(planner.take_answer(), Some((later, true)));
+        for (since, is_covered) in [(at(2), true), (at(3), false)] {
+            planner.request_without_haste(holder(), since);
+            assert_eq!((planner.take_answer().is_some(), planner.is_shared_pass_wanted()), (is_covered, !is_covered));
+        }
+    }
+
+    #[test]
+    fn a_pass_in_which_a_replica_failed_answers_no_later_request() {
+        let mut planner = ScrubPlanner::default();
+        begin_pass(&mut planner, START, 1);
+        run_batch(&mut planner, START, Verification::Failed);
+        assert_eq!(planner.take_answer(), Some((holder(), false)));
+        planner.request_without_haste(holder(), START);
+        assert!(planner.take_answer().is_none() && planner.is_shared_pass_wanted());
+    }
+
+    #[test]
     fn passes_that_follow_each_other_share_one_allowance_of_unpaced_bytes() {
-        let mut planner = ScrubPlanner { is_node_busy: true, ..ScrubPlanner::default() };
+        let mut planner = ScrubPlanner { is_busy: true, ..ScrubPlanner::default() };
         let mut is_served_at_once = |now: Time| {
-            planner.request_without_haste(holder(), stripes(1));
+            begin_pass(&mut planner, now, 1);
             let batch = planner.start_batch(now, |_| Some(UNPACED_BYTES / 2), |_| Medium::Memory);
             if !batch.is_empty() {
                 planner.finish_batch(now + TICK, batch.into_iter().map(|it| (it, Verification::Intact)));
@@ -369,14 +446,10 @@ mod tests {
 
     #[test]
     fn the_requests_for_a_joining_node_read_each_run_once_and_slowly_while_there_are_tasks() {
-        for (is_node_busy, expected_s) in [(false, 10), (true, 91)] {
-            let (mut planner, mut now, mut reads) = (ScrubPlanner { is_node_busy, ..Default::default() }, START, 0);
-            for nth in 0..20 {
-                planner.request_without_haste(
-                    NodeId::from_bits(nth),
-                    stripes(200).into_iter().skip(nth as usize).step_by(20),
-                );
-            }
+        for (is_busy, expected_s) in [(false, 10), (true, 91)] {
+            let (mut planner, mut now, mut reads) = (ScrubPlanner { is_busy, ..Default::default() }, START, 0);
+            begin_pass(&mut planner, START, 200);
+            (2..21).for_each(|nth| planner.request_without_haste(NodeId::from_bits(nth), START));
             while planner.take_answer().is_none() {
                 now = now.max(planner.due_at().unwrap());
                 let run_of = |stripe: &StripeId| Medium::Run(FileId(stripe.attempt_id.record.serial / 20));

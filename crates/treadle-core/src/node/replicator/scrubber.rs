@@ -1,6 +1,9 @@
 //! Carries out the plans of the `scrub_planner`. It lists replicas for the planner, has the store verify the ones that
 //! the planner chooses, has it inspect those that fail, and answers the co-holders that asked.
 
+use std::mem;
+use std::time::Duration;
+
 use super::replica_table::{ReplicaSet, ReplicaTable};
 use super::scrub_planner::{Medium, ScrubPlanner, Verification};
 use crate::node::cluster::Peers;
@@ -11,12 +14,15 @@ use crate::node::store::{LoadFor, Part, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::NodeToNode;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{BUSY_AFTER_A_TASK_FOR, SCRUB_EVERY, SCRUB_FROM_AGE};
+use crate::protocol::timing::{BUSY_AFTER_A_TASK_FOR, DEMAND_LASTS, SCRUB_FROM_AGE};
 
 #[derive(Debug, Default)]
 pub(super) struct Scrubber {
     planner: ScrubPlanner,
     busy_until: Time,
+    /// How long this node has been paused in all, and when it was last seen to have been.
+    paused_for: Duration,
+    resumed_at: Time,
     /// Damage has been found on the disk since the latest sweep began.
     pub is_disk_in_doubt: bool,
     /// The replicas that the store is verifying, in the order of its results, each with its number of results.
@@ -24,24 +30,49 @@ pub(super) struct Scrubber {
 }
 
 impl Scrubber {
-    /// A co-holder wants the replicas that it shares with this node verified.
-    pub fn on_request(&mut self, peers: &Peers, table: &ReplicaTable, co_holder: NodeId) {
-        let shared = stripes_where(table, |set| set.co_holders().contains(&co_holder));
+    /// A co-holder wants the replicas that it shares with this node to have been verified `within` this time.
+    pub fn on_request(
+        &mut self,
+        ctx: &Context,
+        peers: &Peers,
+        table: &ReplicaTable,
+        co_holder: NodeId,
+        within: Duration,
+    ) {
         if is_draining(peers, co_holder) {
-            self.planner.request(co_holder, shared);
-        } else {
-            self.planner.request_without_haste(co_holder, shared);
+            return self.hasten(table, co_holder);
+        }
+        // This node's times leave out its pauses, so what it read before one would seem to have been read later.
+        self.note_pauses(ctx);
+        self.planner.request_without_haste(co_holder, ctx.now().earlier_by(within).max(self.resumed_at));
+    }
+
+    fn hasten(&mut self, table: &ReplicaTable, co_holder: NodeId) {
+        self.planner.request(co_holder, stripes_where(table, |set| set.co_holders().contains(&co_holder)));
+    }
+
+    fn note_pauses(&mut self, ctx: &Context) {
+        if mem::replace(&mut self.paused_for, ctx.real_now() - ctx.now()) != self.paused_for {
+            self.resumed_at = ctx.now();
         }
     }
 
-    /// A co-holder may have begun to drain since it asked.
-    pub fn review_requests(&mut self, now: Time, peers: &Peers, table: &ReplicaTable, has_tasks: bool) {
-        if has_tasks {
-            self.busy_until = now + BUSY_AFTER_A_TASK_FOR;
+    /// Sets the pace. A node without tasks still serves those of the other nodes. A co-holder may have begun to drain since it asked.
+    pub fn review_requests(
+        &mut self,
+        ctx: &Context,
+        peers: &Peers,
+        table: &ReplicaTable,
+        (has_tasks, has_repairs): (bool, bool),
+    ) {
+        self.note_pauses(ctx);
+        let mut demands = peers.membership().demands_since(ctx.now().earlier_by(DEMAND_LASTS));
+        if has_tasks || (self.planner.has_shared_pass() && demands.any(|it| it.cpu > 0)) {
+            self.busy_until = ctx.now() + BUSY_AFTER_A_TASK_FOR;
         }
-        self.planner.is_node_busy = now < self.busy_until;
+        self.planner.is_busy = has_repairs || ctx.now() < self.busy_until;
         for co_holder in self.planner.withdraw(|node| is_draining(peers, node)) {
-            self.on_request(peers, table, co_holder);
+            self.hasten(table, co_holder);
         }
     }
 
@@ -52,10 +83,12 @@ impl Scrubber {
             self.is_disk_in_doubt = false;
             self.planner.begin_sweep(replicated().filter(|stripe| store.parts().is_on_disk(stripe)));
         }
+        if self.planner.is_shared_pass_wanted() {
+            let with_arrival = |stripe: StripeId| (stripe.clone(), store.parts().earliest_arrival_of(&stripe));
+            self.planner.begin_shared_pass(ctx.now(), replicated().map(with_arrival));
+        }
         if self.planner.is_background_pass_due(ctx.now()) {
-            // A busy node's replicas are mostly about to be read and freed, so they wait for as long as any may.
-            let least_age = if self.planner.is_node_busy { SCRUB_EVERY } else { SCRUB_FROM_AGE };
-            let is_old = |part: &Part| ctx.now() - part.stored_at >= least_age;
+            let is_old = |part: &Part| ctx.now() - part.stored_at >= SCRUB_FROM_AGE;
             let old = replicated().filter(|stripe| store.parts().parts_with(stripe).any(is_old));
             self.planner.begin_background_pass(ctx.now(), old, |stripe| table.get(stripe).is_some());
         }

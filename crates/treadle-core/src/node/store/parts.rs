@@ -84,6 +84,7 @@ pub(crate) struct PartTable {
     /// The parts that are in memory, in the order in which they should be spilled.
     in_memory: BTreeMap<SpillRank, AttemptId>,
     last_id: PartId,
+    ages_reset_at: Time,
     files: BTreeMap<FileId, FileUse>,
     /// The files of which more than an eighth is no longer in use.
     sparse_files: BTreeSet<FileId>,
@@ -562,6 +563,13 @@ impl PartTable {
     /// Makes this owner's parts count as new, so that orphan collection reports them soon.
     pub(super) fn reset_ages_of(&mut self, now: Time, owner: OwnerId) {
         self.parts.values_of_mut(owner).for_each(|part| part.stored_at = now);
+        self.ages_reset_at = now;
+    }
+
+    /// Returns a time before which no piece of the stripe was here.
+    pub fn earliest_arrival_of(&self, stripe: &StripeId) -> Time {
+        let stored_at = self.parts_with(stripe).map(|part| part.stored_at).min();
+        stored_at.filter(|&at| at > self.ages_reset_at).unwrap_or_default()
     }
 
     pub(super) fn unused_files(&self) -> &[FileId] {

@@ -152,8 +152,11 @@ pub enum NodeToNode {
         id: RequestId,
         obstacle: Option<Obstacle>,
     },
-    /// Asks the receiver to read and verify the replicas that it shares with the sender. Answered by `ReplicasVerified`.
-    VerifyReplicas,
+    /// Asks the receiver to read and verify the replicas that it shares with the sender. It may leave out those that it has
+    /// stored or verified `within` this time. Answered by `ReplicasVerified`.
+    VerifyReplicas {
+        within: Duration,
+    },
     /// Answers `VerifyReplicas`. `is_complete` is true if every piece is intact, except for the gaps that
     /// the sender has already reported.
     ReplicasVerified {
