@@ -42,7 +42,7 @@ that the sink answers them in one packet. Refusals, invitations and late holders
 - Inputs were fetched ahead only if the budget had room when their task arrived. That was so for a node's first two to four readers, and the slot
   idled through every fetch of the others. They now wait for the budget in turn.
 
-Neither has been measured by itself. The model has no disks. Nor has one more change: a node with tasks scrubs a replica only once it is ten minutes old.
+Neither has been measured by itself. The model has no disks. Nor has one more change, [since undone](catching-up.md): a node with tasks scrubbed a replica only once it was ten minutes old.
 
 ## What it gains
 

@@ -403,9 +403,7 @@ mod tests {
         }
         let cancelled = pulls.cancel(NOW, |_, _, _| true);
         assert_eq!(cancelled.iter().map(|batch| batch.requests.len()).sum::<usize>(), 1000);
-        assert!(
-            pulls.complete(RequestId(0)).is_none() && pulls.take_ready(NOW, one_cpu(), |_| false).is_empty()
-        );
+        assert!(pulls.complete(RequestId(0)).is_none() && pulls.take_ready(NOW, one_cpu(), |_| false).is_empty());
         assert_eq!(pulls.sources().count(), 0);
     }
 }

@@ -182,7 +182,8 @@ impl Puller {
     /// Sends the batches that may go now, and returns whether there were any. Sending them may make more batches ready.
     pub fn send_ready(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store, gathers: &Gathers) -> bool {
         self.has_new_requests = false;
-        let batches = self.queues.take_ready(ctx.now(), (ctx.scale(), ctx.cpus()), |purpose| gathers.is_paused(ctx, purpose));
+        let batches =
+            self.queues.take_ready(ctx.now(), (ctx.scale(), ctx.cpus()), |purpose| gathers.is_paused(ctx, purpose));
         let has_any = !batches.is_empty();
         batches.into_iter().for_each(|batch| self.send_batch(ctx, peers, store, gathers, batch));
         has_any

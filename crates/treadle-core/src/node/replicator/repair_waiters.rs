@@ -113,7 +113,12 @@ impl RepairWaiters {
 impl Waiter {
     /// A worker that starts later cannot own anything on a node that was absent by then, but a driver may move here.
     /// `asked` has the questions that other waiters have just sent.
-    fn ask_owners(&mut self, ctx: &mut Context, peers: &Peers, asked: &mut Set<(OwnerId, RequestId)>) -> Option<Obstacle> {
+    fn ask_owners(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        asked: &mut Set<(OwnerId, RequestId)>,
+    ) -> Option<Obstacle> {
         if self.absent.is_empty() {
             return None;
         }

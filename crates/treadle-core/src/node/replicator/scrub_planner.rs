@@ -159,8 +159,7 @@ impl ScrubPlanner {
     }
 
     fn shared_pass_due_at(&self) -> Option<Time> {
-        let is_paced =
-            self.is_busy && self.shared.bytes_read >= UNPACED_BYTES && !self.shared.unverified.is_empty();
+        let is_paced = self.is_busy && self.shared.bytes_read >= UNPACED_BYTES && !self.shared.unverified.is_empty();
         (!self.shared.holders.is_empty()).then_some(if is_paced { self.shared.next_batch_at } else { Time(0) })
     }
 
@@ -215,9 +214,7 @@ impl ScrubPlanner {
         let (queue, batch) = match self.requests.front_mut() {
             _ if self.running.is_some() => return Vec::new(),
             Some(request) => (&mut request.unverified, Batch::OfOldestRequest),
-            None if is_shared_pass_due == Some(true) => {
-                (&mut self.shared.unverified, Batch::Shared)
-            }
+            None if is_shared_pass_due == Some(true) => (&mut self.shared.unverified, Batch::Shared),
             None if !self.sweep.is_empty() => (&mut self.sweep, Batch::Sweep),
             None if is_shared_pass_due.is_none()
                 && now >= self.next_background_batch_at
