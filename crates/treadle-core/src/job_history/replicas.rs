@@ -16,7 +16,7 @@ pub const REPLICAS: usize = 3;
 pub fn choose_replicas(membership: &[MemberState]) -> Vec<Arc<Member>> {
     let is_staying = |state: &&MemberState| matches!(state.status, MemberStatus::Alive | MemberStatus::Degraded);
     let mut ranked: Vec<&Arc<Member>> = membership.iter().filter(is_staying).map(|state| &state.member).collect();
-    ranked.sort_unstable_by_key(|it| (XxHash3_64::oneshot_with_seed(it.port.into(), it.host.as_bytes()), it.id));
+    ranked.sort_by_cached_key(|it| (XxHash3_64::oneshot_with_seed(it.port.into(), it.host.as_bytes()), it.id));
     let mut chosen: Vec<Arc<Member>> = Vec::new();
     while chosen.len() < REPLICAS && !ranked.is_empty() {
         let is_on_new_machine = |member: &&Arc<Member>| chosen.iter().all(|it| it.id.machine() != member.id.machine());

@@ -596,7 +596,7 @@ impl Replicator {
         self.repairer.planner().shortfall()
     }
 
-    /// Lists every node that shares a stripe with this node. A node may be listed more than once.
+    /// Lists every node that shares a stripe with this node.
     pub fn co_holders(&self) -> impl Iterator<Item = NodeId> {
         self.table.co_holders()
     }

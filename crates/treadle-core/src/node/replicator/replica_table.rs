@@ -12,6 +12,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::Map;
+use crate::collections::count_down;
 use crate::node::store::{StripeId, StripeMap, StripeSet};
 use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::replica_locations::Holders;
@@ -114,6 +115,8 @@ impl ReplicaSet {
 pub(super) struct ReplicaTable {
     stripes: StripeMap<Stripe>,
     groups: Map<Arc<ReplicaSet>, Group>,
+    /// How many groups each co-holder is in. Repairs after a wave make thousands of groups of the same few hundred nodes.
+    co_holders: Map<NodeId, usize>,
 }
 
 #[derive(Debug)]
@@ -138,7 +141,10 @@ impl ReplicaTable {
             return;
         }
         let set = self.groups.get_key_value(&set).map_or_else(|| Arc::new(set), |(shared, _)| shared.clone());
-        let group = self.groups.entry(set.clone()).or_default();
+        let group = self.groups.entry(set.clone()).or_insert_with(|| {
+            set.co_holders.iter().for_each(|&node| *self.co_holders.entry(node).or_default() += 1);
+            Group::default()
+        });
         group.bytes += bytes;
         group.stripes.insert(id.clone(), ());
         self.stripes.insert(id, Stripe { bytes, set });
@@ -152,6 +158,7 @@ impl ReplicaTable {
         group.stripes.remove(id);
         if group.stripes.is_empty() {
             self.groups.remove(&stripe.set);
+            stripe.set.co_holders.iter().for_each(|&node| count_down(&mut self.co_holders, node));
         }
         Some((stripe.bytes, Arc::unwrap_or_clone(stripe.set)))
     }
@@ -232,9 +239,9 @@ impl ReplicaTable {
         self.groups.iter().map(|(set, group)| (&**set, group))
     }
 
-    /// Lists every node that shares a stripe with this node. A node may be listed more than once.
+    /// Lists every node that shares a stripe with this node.
     pub fn co_holders(&self) -> impl Iterator<Item = NodeId> {
-        self.groups.keys().flat_map(|set| set.co_holders.iter().copied())
+        self.co_holders.keys().copied()
     }
 
     pub fn check_invariants(&self, stored_bytes: impl Fn(&StripeId) -> u64) {
@@ -248,6 +255,8 @@ impl ReplicaTable {
             }
             assert!(group_bytes > 0 && group_bytes == group.bytes, "a group has miscounted its bytes: {set:?}");
         }
+        let listed: usize = self.groups.keys().map(|set| set.co_holders.len()).sum();
+        assert_eq!(listed, self.co_holders.values().sum(), "the co-holders are miscounted");
         let grouped: usize = self.groups.values().map(|group| group.stripes.len()).sum();
         assert_eq!(self.stripes.len(), grouped, "a stripe would never be repaired");
     }
@@ -290,6 +299,6 @@ pub(super) mod tests {
         table.resize(stripe(1, 0..2).attempt_id, |indices| if indices.start == 0 { 0 } else { 4 });
         assert_eq!(sizes(&table, &[&[2], &[3]]), [None, Some(4)]);
         table.resize(stripe(1, 0..2).attempt_id, |_| 0);
-        assert!(table.stripes.is_empty() && table.groups.is_empty());
+        assert!(table.stripes.is_empty() && table.groups.is_empty() && table.co_holders.is_empty());
     }
 }

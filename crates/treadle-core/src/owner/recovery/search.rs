@@ -7,10 +7,12 @@
 //!
 //! A node that does not answer may have a replica too. The search is then incomplete, and is repeated when that node can
 //! answer or is known to be gone. A rerun that repeats effects waits for that, or until the node has been given up on.
+//!
+//! Among hundreds of busy nodes one is always late, and every node has a stripe of every map, so a repeat would soon make all
+//! late. A repeat that follows at once therefore asks no node a second time about a record whose task can be run again.
 
 use std::mem;
 
-use crate::Set;
 use crate::owner::objects::{Objects, Record, SearchResult};
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
@@ -18,6 +20,7 @@ use crate::protocol::member::{Health, MemberState};
 use crate::protocol::message::{LIST_LIMIT, OwnerToNode, RequestId};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{FLUSH_REPORTS_WITHIN, SUSPECT_AFTER};
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(super) struct ReplicaSearch {
@@ -32,6 +35,11 @@ pub(super) struct ReplicaSearch {
     /// The records whose reruns wait for the `possible_holders`, which have neither answered nor been given up on.
     held_reruns: Set<RecordId>,
     possible_holders: Set<NodeId>,
+    /// The records of the round that ended at the last tick.
+    just_sought: Set<RecordId>,
+    /// The nodes that have been asked about all the records of the latest round, each with the round in which that began, and
+    /// with how many answers it has owed since.
+    owing: Map<NodeId, (RequestId, u32)>,
 }
 
 /// One round trip to every node.
@@ -39,6 +47,8 @@ pub(super) struct ReplicaSearch {
 struct SearchRound {
     id: RequestId,
     records: Set<RecordId>,
+    /// Those of the records that the last round's nodes are not asked about again.
+    repeated: Set<RecordId>,
     asked: Set<NodeId>,
     answered: Set<NodeId>,
     ends_at: Time,
@@ -96,8 +106,11 @@ impl ReplicaSearch {
 
     pub fn on_answer(&mut self, node: NodeId, id: RequestId) {
         self.possible_holders.remove(&node);
+        let Some((_, owed)) = self.owing.get_mut(&node).filter(|(first, _)| *first <= id) else { return };
+        *owed = owed.saturating_sub(1);
         if let Some(round) = self.round.as_mut().filter(|round| round.id == id) {
-            round.answered.insert(node);
+            // Answers come in order, so one that is still owed was withheld, and that node must be asked everything again.
+            _ = if *owed == 0 { round.answered.insert(node) } else { self.owing.remove(&node).is_some() };
         }
     }
 
@@ -114,7 +127,11 @@ impl ReplicaSearch {
             objects.set_search_result(id, None);
             self.request(id);
         }
+        let (just_sought, mut repeated) = (mem::take(&mut self.just_sought), Set::default());
         if self.round.is_none() && self.unanswered.iter().any(|&node| ctx.may_answer(node) || !ctx.may_be_alive(node)) {
+            let is_repeat = |id: &RecordId| just_sought.contains(id) && !self.requested.contains(id);
+            let can_be_made_again = |&id: &RecordId| objects.owns(id) && objects[id].has_task();
+            repeated.extend(self.incomplete.iter().copied().filter(is_repeat).filter(can_be_made_again));
             self.requested.extend(self.incomplete.drain());
             self.unanswered.clear();
         }
@@ -122,7 +139,11 @@ impl ReplicaSearch {
             ctx.subscribe_to_membership();
             let (id, records, ends_at) =
                 (ctx.new_request(), mem::take(&mut self.requested), ctx.now() + FLUSH_REPORTS_WITHIN);
-            self.round = Some(SearchRound { id, records, asked: Set::default(), answered: Set::default(), ends_at });
+            if repeated.is_empty() {
+                self.owing.clear();
+            }
+            let (asked, answered) = Default::default();
+            self.round = Some(SearchRound { id, records, repeated, asked, answered, ends_at });
         }
         let Some(mut round) = self.round.take() else { return };
         // A node that is learnt of during the round is asked too, because after a pause the membership may be out of date.
@@ -130,18 +151,20 @@ impl ReplicaSearch {
         let unanswered: Vec<NodeId> = ctx.cluster().known_nodes().filter(is_unanswered).collect();
         let awaited: Vec<NodeId> = unanswered.iter().copied().filter(|&node| ctx.may_answer(node)).collect();
         if awaited.is_empty() || ctx.now() >= round.ends_at {
-            self.finish(ctx, objects, round.records, unanswered);
+            self.owing.retain(|node, _| round.asked.contains(node));
+            self.finish(ctx, objects, &round.records, unanswered);
+            self.just_sought = round.records;
         } else {
-            round.ask(ctx, objects, awaited);
+            round.ask(ctx, objects, awaited, &mut self.owing);
             self.round = Some(round);
         }
     }
 
     /// Records how the search ended for each of these records, and has each of them examined again.
-    fn finish(&mut self, ctx: &Context, objects: &mut Objects, records: Set<RecordId>, unanswered: Vec<NodeId>) {
+    fn finish(&mut self, ctx: &Context, objects: &mut Objects, records: &Set<RecordId>, unanswered: Vec<NodeId>) {
         let result = if unanswered.is_empty() { SearchResult::Complete } else { SearchResult::Incomplete };
         self.unanswered.extend(unanswered);
-        for id in records {
+        for &id in records {
             let is_judged =
                 objects.judges_replicas_of(ctx, id) && objects.get(id).and_then(Record::locations).is_some();
             objects.set_search_result(id, is_judged.then_some(result));
@@ -170,11 +193,20 @@ fn may_have_moved(ctx: &Context, objects: &Objects, id: RecordId) -> bool {
 
 impl SearchRound {
     /// Asks those of these nodes that have not been asked yet whether they have replicas of the round's records.
-    fn ask(&mut self, ctx: &mut Context, objects: &Objects, nodes: Vec<NodeId>) {
+    fn ask(
+        &mut self,
+        ctx: &mut Context,
+        objects: &Objects,
+        nodes: Vec<NodeId>,
+        owing: &mut Map<NodeId, (RequestId, u32)>,
+    ) {
         let own_attempt = |id: RecordId| Some(objects.get(id)?.locations()?.stored_as(id));
-        let sought = self.records.iter().filter_map(|&id| objects.attempt_as_heir(ctx, id).or_else(|| own_attempt(id)));
-        let sought: Vec<AttemptId> = sought.collect();
+        let attempt_of = |&id: &RecordId| objects.attempt_as_heir(ctx, id).or_else(|| own_attempt(id));
+        let all: Vec<AttemptId> = self.records.iter().filter_map(attempt_of).collect();
+        let new: Vec<AttemptId> = self.records.difference(&self.repeated).filter_map(attempt_of).collect();
         for node in nodes.into_iter().filter(|&node| self.asked.insert(node)) {
+            let sought = if owing.contains_key(&node) { &new } else { &all };
+            owing.entry(node).or_insert((self.id, 0)).1 += 1;
             for attempt_ids in sought.chunks(LIST_LIMIT) {
                 ctx.send_to_node(node, OwnerToNode::FindReplicas(attempt_ids.to_vec()));
             }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Recovery;
+use super::{Recovery, SearchResult};
 use crate::owner::objects::{Objects, Readability};
 use crate::owner::placement::Placement;
 use crate::owner::samples::{sample_node, sample_submission, sample_template, stored_on, stored_result};
@@ -10,7 +10,7 @@ use crate::owner::tasks::Tasks;
 use crate::protocol::failure::Loss;
 use crate::protocol::ids::{Attempt, AttemptId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::{AttemptReport, UnreadablePieces};
+use crate::protocol::message::{AttemptReport, OwnerToNode, UnreadablePieces};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::task::{Kind, Returns, Template};
 use crate::protocol::timing::{FLUSH_REPORTS_WITHIN, LOSS_DEADLINE, RERUN_DEADLINE};
@@ -77,7 +77,7 @@ fn a_task_is_run_again_only_once_both_holders_are_given_up_on_and_not_if_one_is_
     saved.set_health(&[2, 3], Health::Suspect);
     assert_eq!((saved.loss_after(LOSS_DEADLINE / 2), saved.recovery.reruns()), (None, 0));
     saved.set_health(&[2, 3], Health::GivenUp);
-    saved.objects.set_search_result(saved.id, Some(super::SearchResult::Incomplete));
+    saved.objects.set_search_result(saved.id, Some(SearchResult::Incomplete));
     assert_eq!((saved.loss_after(LOSS_DEADLINE / 2), saved.recovery.reruns()), (None, 1));
     assert_eq!(saved.loss_after(RERUN_DEADLINE - LOSS_DEADLINE), Some(Loss::RerunTooSlow));
     saved.set_health(&[2], Health::GivenUp);
@@ -159,4 +159,32 @@ fn a_trimmed_piece_is_computed_again_only_when_a_read_asks_for_it() {
     let SavedResult { ctx, objects, placement, tasks, recovery, .. } = &mut saved;
     recovery.on_locate(ctx, objects, placement, tasks, ctx.id(), freed);
     assert!(saved.tasks.is_unfinished(saved.id));
+}
+
+#[test]
+fn a_search_that_is_repeated_for_a_late_node_asks_again_only_one_that_withheld_its_answer_unless_no_task_is_kept() {
+    for (retries, answers_from, asked_again) in [(1, 1, [vec![], vec![4]]), (0, 2, [vec![1, 4], vec![1, 4]])] {
+        let mut saved = SavedResult::new(retries);
+        saved.set_health(&[2, 3], Health::Dead);
+        saved.loss_after(Duration::ZERO);
+        let SavedResult { ctx, objects, recovery: Recovery { search, .. }, id, .. } = &mut saved;
+        for (nth, expected) in [vec![1, 4]].into_iter().chain(asked_again).enumerate() {
+            search.tick(ctx, objects);
+            let mut asked = Vec::new();
+            for (node, message) in ctx.take_sent_to_nodes() {
+                match message {
+                    OwnerToNode::FindReplicas(_) => asked.push(node.machine()),
+                    OwnerToNode::FlushReports(round) if node != sample_node(4) || nth >= answers_from => {
+                        search.on_answer(node, round);
+                    }
+                    _ => {}
+                }
+            }
+            ctx.pass_time(FLUSH_REPORTS_WITHIN);
+            search.tick(ctx, objects);
+            asked.sort_unstable();
+            let result = if nth == 2 { SearchResult::Complete } else { SearchResult::Incomplete };
+            assert_eq!((asked, objects[*id].search_result()), (expected, Some(result)), "round {nth}");
+        }
+    }
 }
