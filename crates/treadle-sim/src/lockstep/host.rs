@@ -1,6 +1,6 @@
 //! One host of a lockstep cluster: a node, the processes attached to it, and counts of what the node sends.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +40,10 @@ pub struct Host {
     pub has_full_disk: bool,
     /// What the job of this host's driver is started with.
     pub origin: JobOrigin,
+    /// How long a batch of replicas takes to verify, and how many replicas have been.
+    pub verifying_takes: Duration,
+    pub replicas_verified: usize,
+    verifying: VecDeque<(Time, Event)>,
     member: Arc<Member>,
     wake_at: Time,
     processes: BTreeMap<OwnerId, Process>,
@@ -71,6 +75,9 @@ impl Host {
             perform: shuffle::perform,
             has_full_disk: false,
             origin: JobOrigin::default(),
+            verifying_takes: Duration::ZERO,
+            replicas_verified: 0,
+            verifying: VecDeque::new(),
             member,
             wake_at,
             processes,
@@ -124,6 +131,9 @@ impl Host {
                 process.turn(now, self.task_takes, self.perform).map(|frame| Event::Frame { link: id.into(), frame }),
             );
         }
+        while let Some((_, done)) = self.verifying.pop_front_if(|(ends, _)| *ends <= now) {
+            self.inbox.push(done);
+        }
         if self.inbox.is_empty() && now < self.wake_at {
             return;
         }
@@ -150,7 +160,9 @@ impl Host {
                 self.inbox.push(Event::SpeedMeasured { speed: enough, burned: Duration::ZERO });
             }
             Effect::Io { id, job: IoJob::Verify(replicas) } => {
-                self.inbox.push(Event::IoDone { id, results: vec![Ok(Default::default()); replicas.len()] });
+                let done = Event::IoDone { id, results: vec![Ok(Default::default()); replicas.len()] };
+                self.verifying.push_back((now + self.verifying_takes, done));
+                self.replicas_verified += replicas.len();
             }
             Effect::Io { id, job: IoJob::Pack(extents) } if self.has_full_disk => {
                 let bytes = extents.iter().map(|it| if let Extent::Memory(bytes) = it { &bytes[..] } else { &[] });

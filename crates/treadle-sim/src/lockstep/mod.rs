@@ -20,6 +20,8 @@ mod crowds;
 mod flood;
 mod growth;
 mod host;
+#[cfg(test)]
+mod joiners;
 mod machine;
 mod night;
 mod night_job;
