@@ -26,3 +26,7 @@ mod transport;
 use self::collections::{BUDGET, count_down};
 pub use self::collections::{Map, Set};
 pub use self::protocol::PROTOCOL_VERSION;
+
+pub static DBG: std::sync::Mutex<std::collections::BTreeMap<String, u64>> = std::sync::Mutex::new(std::collections::BTreeMap::new());
+pub fn dbg(k: String, n: u64) { *DBG.lock().unwrap().entry(k).or_default() += n; }
+pub fn head(it: &impl std::fmt::Debug) -> String { struct W(String); impl std::fmt::Write for W { fn write_str(&mut self, s: &str) -> std::fmt::Result { self.0.push_str(s); Err(std::fmt::Error) } } let mut w = W(String::new()); let _ = std::fmt::write(&mut w, format_args!("{it:?}")); w.0 }

@@ -212,6 +212,7 @@ impl SchedulingClass {
             let has_column = capacity.is_bound_to_column() && capacity.column().is_some_and(|it| columns.contains(&it));
             let would_wait = has_column || capacity.has_readers_that_are_dear_to_move();
             if capacity.slots == 0 && !(would_wait && is_suspect(node)) {
+                if !capacity.preferred.is_empty() { crate::dbg(format!("dumped:{}", is_suspect(node)), capacity.preferred.len() as u64); }
                 self.preferred -= capacity.preferred.len();
                 self.anywhere.extend(capacity.preferred.drain(..));
             }
@@ -341,7 +342,7 @@ impl SchedulingClass {
     /// Gives one of a node's readers to each of these helpers. Returns how many of those must first be recalled from the node.
     pub fn hand_over_readers(&mut self, now: Time, from: usize, helpers: impl Iterator<Item = usize>) -> u32 {
         let mut to_recall = 0;
-        for helper in helpers {
+        for helper in helpers { crate::dbg("helped".into(), 1);
             if let Some(serial) = self.nodes[from].preferred.pop_back() {
                 self.nodes[helper].add_others_reader(now);
                 self.nodes[helper].preferred.push_front(serial);

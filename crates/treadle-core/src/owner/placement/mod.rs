@@ -151,6 +151,11 @@ impl Placement {
                 class.warm_node_for_sparse_task(ctx.now(), function, run_time)
             })
         });
+        crate::dbg(format!("q:{}:{}{}{}{}", if input_count > 8 {"R"} else {"M"}, preference.flatten().map_or("none".into(), |it| crate::head(&it)), if task.has_been_sent {"+sent"} else {""}, if task.spillbacks > 0 {"+back"} else {""}, if is_rerun() {"+rerun"} else {""}), 1);
+        if input_count > 8 && let Some(Preference::Gathered(node, _)) = preference.flatten() {
+            let here = (0..16).filter(|n| { let i = input_at(n * input_count / 16); objects.get(i.record).and_then(|it| it.locations()).is_some_and(|it| it.holders_of(i.index).contains(&node)) }).count();
+            crate::dbg(format!("local:{}/4", here / 4), 1);
+        }
         class.reruns += usize::from(preference.flatten().is_none() && is_rerun());
         if is_hot && let Some(Preference::InColumn(node, _)) = preference.flatten() {
             class.nodes.entry(node).and_modify(|capacity| capacity.hot_readers += 1);
@@ -345,6 +350,13 @@ impl Placement {
     pub fn tick_sharing(&mut self, ctx: &mut Context, objects: &Objects, unfinished_tasks: usize) {
         self.unfinished_tasks = unfinished_tasks;
         self.tick_stages(ctx);
+        static N: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+        if ctx.is_driver() && N.fetch_add(1, std::sync::atomic::Ordering::Relaxed) % 20 == 0 {
+            let c = self.classes.values().max_by_key(|it| it.ready_tasks());
+            let c = c.map(|c| { let n = |f: fn(&NodeCapacity) -> bool| c.nodes.values().filter(|it| f(it)).count(); format!("queued {} any {} placed {} on {} noslot {} excl {} inset {} resting {} giving {}", c.queued(), c.tasks_for_anywhere().count(), c.placed(), n(|it| it.placed() > 0), n(|it| it.slots == 0), n(|it| it.is_excluded()), n(|it| !it.is_outside_set), n(|it| it.rests_until.is_some()), n(|it| it.backlog() > 0 && it.may_give_to_anyone())) });
+            let s = Vec::from_iter(self.stages.values().map(|it| (it.unfinished_tasks(), it.sent_tasks(), it.sinks().len())));
+            eprintln!("DBG {} unfinished {unfinished_tasks} unavail {} stages {s:?} {} {:?}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() % 10000, objects.unavailable().ids().count(), c.unwrap_or_default(), std::mem::take(&mut *crate::DBG.lock().unwrap()));
+        }
         if self.demand.is_declared() && self.demand.tick(ctx, self.cpu_demand(), self.data_demand(ctx, objects)) {
             self.update_candidates(ctx);
         }

@@ -199,6 +199,7 @@ impl Placement {
         let is_first_of_stage = self.is_first_of_stage(ctx, task.template);
         let (key, class) = self.classes.get_index_mut(round.class).expect("the index is in range");
         let (position, function) = (round.offered.expect("an offer was made"), task.template.function);
+        crate::dbg(format!("{:?}", round.pass()), 1);
         let estimate = self.estimates.usual(function);
         // A task that cannot be tried again is not left waiting on a node, because that node might die.
         let fills_window = !task.may_retry || task.template.kind == Kind::Actor || is_first_of_stage;
@@ -235,7 +236,7 @@ impl Placement {
         let (key, class) = self.classes.get_index_mut(index).expect("the index is in range");
         for (&node, capacity) in class.nodes.iter_mut().filter(|(_, it)| it.may_recall() && has_taker(it)) {
             let most = capacity.begin_recall(&mut idle);
-            if most > 0 {
+            if most > 0 { crate::dbg("recall".into(), most.into());
                 let (resources, constraint) = (key.resources.clone(), key.constraint().into());
                 ctx.send_to_node(node, OwnerToNode::RecallQueuedTasks { resources, constraint, most });
             }

@@ -125,6 +125,7 @@ impl Tasks {
         attempt_id: AttemptId,
         result: AttemptResult,
     ) {
+        crate::dbg(format!("r:{}", crate::head(&result)), 1);
         let id = attempt_id.record;
         let may_be_this_attempts_alone = matches!(
             result,
