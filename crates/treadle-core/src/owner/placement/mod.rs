@@ -136,7 +136,7 @@ impl Placement {
         let preference = may_choose.then(|| {
             let hot_piece_bytes = |pieces, index| self.stages.get_mut(&pieces)?.add_reader(ctx.now(), index);
             let by_inputs = (input_count > 0).then(|| {
-                let samples = sample_inputs(objects, task.serial, input_count, input_at, hot_piece_bytes);
+                let samples = sample_inputs(objects, task.serial, input_count, &input_at, hot_piece_bytes);
                 is_hot = samples.iter().any(|sample| sample.is_hot);
                 // The reruns of each past stage wait for the last of the stage before, so none should queue for its inputs' node.
                 if is_rerun() && self.estimates.usual(function).is_some_and(|it| are_cheap_to_move(&samples, it)) {
