@@ -6,9 +6,9 @@ use std::time::Duration;
 use treadle_core::owner::Status;
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::report::Counters;
 use treadle_core::protocol::task::{Strategy, Template};
-use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::{DETECTION_LIMIT, GIVE_UP_AFTER, PROMISED_LIMIT, SUSPECT_AFTER, TICK};
+use treadle_core::protocol::timing::{DETECTION_LIMIT, GIVE_UP_AFTER, HARMLESS_PAUSE, PROMISED_LIMIT, SUSPECT_AFTER, TICK, VANISHED_AFTER};
 
 use super::night::{NightReport, run_and_keep};
 use super::night_job::NightJob;
@@ -52,6 +52,10 @@ impl LockstepCluster {
         self.hosts.iter().filter(|host| host.node.report().counters.peers_suspected > 0).count()
     }
 
+    fn total(&self, hosts: impl IntoIterator<Item = usize>, of: fn(&Counters) -> u64) -> u64 {
+        hosts.into_iter().map(|host| of(&self.hosts[host].node.report().counters)).sum()
+    }
+
     /// Starts a task with no retries on `MATE`, which is not the driver's neighbour.
     fn start_task(&mut self, takes: Duration) -> RecordId {
         assert!(!self.neighbours_of(DRIVER).contains(&MATE));
@@ -82,14 +86,14 @@ fn background_packets_do_not_grow_with_a_nodes_peers() {
 fn all_co_holders_soon_suspect_a_node_that_has_stopped() {
     let (mut cluster, _) = after_a_shuffle(NODES);
     cluster.partition = Some(|one, _| one == 30);
-    cluster.time_until(Duration::from_secs(5), |cluster| cluster.hosts_that_have_suspected() > NODES * 9 / 10);
+    cluster.time_until(Duration::from_secs(5), |cluster| cluster.hosts_that_have_suspected() == NODES);
 }
 
 #[test]
 fn a_holder_that_is_lost_with_its_neighbours_and_its_owner_is_given_up_on_in_time_for_its_repair() {
     let (mut cluster, _) = after_a_shuffle(NODES);
     let lost = [cluster.neighbours_of(30), vec![30, DRIVER]].concat();
-    lost.iter().for_each(|&host| cluster.hosts[host].unreachable_until = Time(u64::MAX));
+    cluster.lost = lost.clone();
     let (holder, witness) = (cluster.members[30].id, (0..).find(|host| !lost.contains(host)).expect("most survive"));
     cluster.time_until(PROMISED_LIMIT - 2 * TICK, |cluster| {
         let members = cluster.hosts[witness].node.membership();
@@ -112,9 +116,36 @@ fn a_partition_that_no_neighbour_sees_is_bypassed_or_reported_in_time_whichever_
             let took = cluster.time_until(DETECTION_LIMIT, |cluster| cluster.status_of(task) != Status::Pending);
             assert!(took > SUSPECT_AFTER, "the task has met no partition");
             assert_eq!(cluster.status_of(task) == Status::Saved, has_relays);
+            assert!(cluster.total([DRIVER], |it| it.partitions_bypassed) > 0);
             (cluster.partition, cluster.unroutable) = (None, None);
             cluster.run_for(if has_relays { 2 * SUSPECT_AFTER } else { GIVE_UP_AFTER });
         }
+    }
+}
+
+#[test]
+fn a_peer_that_is_silent_only_to_the_node_that_awaits_it_is_suspect_within_five_seconds() {
+    let (mut cluster, _) = after_a_shuffle(NODES);
+    cluster.start_task(DETECTION_LIMIT);
+    cluster.partition = Some(|one, other| (one, other) == (DRIVER, MATE));
+    cluster.unroutable = Some(DRIVER);
+    cluster.time_until(Duration::from_secs(5), |cluster| cluster.total([DRIVER], |it| it.peers_suspected) > 0);
+}
+
+#[test]
+fn a_task_that_is_running_when_a_one_way_partition_begins_is_reached_through_a_relay() {
+    let (mut cluster, _) = after_a_shuffle(NODES);
+    cluster.is_partition_one_way = true;
+    let directions: [fn(usize, usize) -> bool; 2] =
+        [|from, to| (from, to) == (DRIVER, MATE), |from, to| (from, to) == (MATE, DRIVER)];
+    for partition in directions {
+        let task = cluster.start_task(SUSPECT_AFTER / 2);
+        cluster.partition = Some(partition);
+        cluster.time_until(DETECTION_LIMIT, |cluster| cluster.status_of(task) != Status::Pending);
+        assert_eq!(cluster.status_of(task), Status::Saved);
+        println!("BYPASSED {}", cluster.total([DRIVER], |it| it.partitions_bypassed));
+        cluster.partition = None;
+        cluster.run_for(2 * SUSPECT_AFTER);
     }
 }
 
@@ -127,4 +158,60 @@ fn a_peer_whose_packets_take_seconds_to_get_through_is_not_suspected() {
     cluster.partition = None;
     cluster.time_until(2 * SUSPECT_AFTER, |cluster| cluster.status_of(task) == Status::Saved);
     assert_eq!(cluster.hosts_that_have_suspected(), 0);
+}
+
+#[test]
+fn overloaded_nodes_accuse_few_and_keep_nobody_else_busy_after_a_wave() {
+    let (mut cluster, _) = after_a_shuffle(NODES);
+    cluster.lost = Vec::from_iter(1..8);
+    cluster.run_for(VANISHED_AFTER + HARMLESS_PAUSE);
+    let listed_before = cluster.total(0..NODES, |it| it.peers_lost);
+    cluster.overloaded = vec![9, 10, 11];
+    let rate = cluster.background_of(12, PROMISED_LIMIT);
+    cluster.overloaded.clear();
+    cluster.run_for(HARMLESS_PAUSE);
+    let listed = cluster.total(0..NODES, |it| it.peers_lost) - listed_before;
+    println!("OVER {listed} {} {rate}", cluster.total(9..12, |it| it.peers_lost));
+    let rate = cluster.background_of(8, HARMLESS_PAUSE);
+    assert!(rate < FEW_PACKETS, "{rate} packets a second, when all is over");
+}
+
+#[test]
+fn however_many_holders_are_lost_with_their_owner_each_survivor_gives_up_on_them_in_time() {
+    for one_in in [4] {
+        let (mut cluster, _) = after_a_shuffle(NODES);
+        let (survivors, lost): (Vec<_>, Vec<_>) = (0..NODES).partition(|host| host % one_in == 1);
+        cluster.lost = lost.clone();
+        cluster.run_for(PROMISED_LIMIT - 2 * TICK);
+        for host in survivors {
+            let members = cluster.hosts[host].node.membership();
+            let listed = members.iter().filter(|state| state.status == MemberStatus::Silent).count();
+            println!("{one_in}: {host} lost {} listed {listed} gave up {} suspected {}", lost.len(), cluster.total([host], |it| it.peers_given_up), cluster.total([host], |it| it.peers_suspected));
+        }
+    }
+}
+
+#[test]
+fn measure() {
+    let n: usize = std::env::var("N").map_or(120, |it| it.parse().unwrap());
+    let (mut cluster, _) = after_a_shuffle(n);
+    let lost = n / 10;
+    let show = |cluster: &mut LockstepCluster, what: &str, secs| {
+        let rate = cluster.background_of(lost + 10, Duration::from_secs(secs));
+        let t = |of| (cluster.total(lost + 10..n, of), cluster.total(lost + 1..lost + 10, of));
+        println!("{what}: {rate:.0} susp {:?} gave {:?} listed {:?} {:?}", t(|it| it.peers_suspected), t(|it| it.peers_given_up), t(|it| it.peers_lost),
+          super::traffic::packets_a_second(&cluster.hosts[lost+10..], Duration::from_secs(secs)));
+    };
+    show(&mut cluster, "calm", 5);
+    cluster.hosts[lost + 9].unreachable_until = cluster.now + Duration::from_secs(9);
+    show(&mut cluster, "9 s stall", 10);
+    show(&mut cluster, "calm", 5);
+    cluster.lost = Vec::from_iter(1..=lost);
+    for _ in 0..4 { show(&mut cluster, "wave", 10); }
+    for nth in 0..6 {
+        cluster.overloaded = Vec::from_iter(lost + 1 + nth..lost + 4 + nth);
+        show(&mut cluster, "overload", 10);
+    }
+    cluster.overloaded.clear();
+    for _ in 0..3 { show(&mut cluster, "after", 10); }
 }

@@ -14,8 +14,8 @@
 //! - Silence never makes an endpoint `Dead`. A silent endpoint stays watched until it answers or the caller forgets it.
 //!
 //! In a crowd (`trust`), a watched node is probed as ever, but is pinged only while it is in doubt or its answer is overdue. Any
-//! frame stands in for a heartbeat. Unless it is in doubt, it is suspect only at `SUSPECT_AT_THE_LATEST`, because being slow or being
-//! contacted for the first time looks the same as being cut off from this node alone.
+//! frame stands in for a heartbeat. Unless it is in doubt, it has `GRACE_IN_A_CROWD` longer before it is suspect, because being slow or
+//! being contacted for the first time looks the same as being cut off from this node alone.
 //!
 //! It leaves to its callers whom to watch, how probes travel, and what to do when an endpoint's health changes.
 
@@ -32,7 +32,7 @@ use crate::protocol::member::{Health, health_after};
 use crate::protocol::time::Time;
 use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::protocol::timing::{
-    HEARTBEAT_INTERVAL, LATE_AFTER, NEXT_PROBE_WITHIN, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
+    GRACE_IN_A_CROWD, HEARTBEAT_INTERVAL, LATE_AFTER, NEXT_PROBE_WITHIN, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
     heartbeat_interval,
 };
 
@@ -56,6 +56,7 @@ struct WatchedNode {
     health: Health,
     /// When something last said that it depends on the node.
     wanted_at: Time,
+    watched_since: Time,
     /// A process has asked about the node. Its requests may be far apart, so a gap in them does not show that it has lost interest.
     has_waiter: bool,
     /// Watching began because trust in the node ended.
@@ -147,6 +148,7 @@ impl WatchedNode {
         Self {
             health: Health::Healthy,
             wanted_at: now,
+            watched_since: now,
             has_waiter: false,
             was_trusted: false,
             attention,
@@ -190,6 +192,11 @@ impl WatchedNode {
         if self.attention == Attention::Close { heard_at } else { heard_at.max(self.last_good + NEXT_PROBE_WITHIN) }
     }
 
+    /// Unlike `heard_at`, this makes no allowance for how seldom the node is asked.
+    fn last_sign_of_life(&self) -> Time {
+        self.heartbeat_at.unwrap_or_default().max(self.last_good).max(self.frame_at).max(self.watched_since)
+    }
+
     fn attention_needed(&self, now: Time, is_in_doubt: bool) -> Attention {
         let needed = if is_in_doubt || self.health != Health::Healthy || self.is_on_fallback_path {
             Attention::Close
@@ -228,7 +235,11 @@ impl WatchedNode {
         // Worsening local health must not clear a node that is already suspect.
         let suspect_after = if is_healthy { score.suspect_after(score.is_congested) } else { SUSPECT_AFTER };
         let heard_at = if is_healthy { self.heard_at().max(self.pinged_since) } else { self.heard_at() };
-        let is_unheard = self.attention == Attention::Close && now - heard_at >= suspect_after;
+        let is_unheard = match self.attention {
+            Attention::Little => false,
+            Attention::Pinged => now - self.last_sign_of_life() >= suspect_after + GRACE_IN_A_CROWD,
+            Attention::Close => now - heard_at >= suspect_after,
+        };
         // A node that falls silent again at once has only answered old frames, so its earlier silence goes on.
         if let Some(burst) = self.burst.take_if(|_| now - self.last_good >= SUSPECT_AT_THE_LATEST || is_unheard) {
             self.last_good = burst.surely_good_at;
@@ -363,6 +374,11 @@ impl FailureDetector {
         if self.trust.rely_on(now, node) && is_listed_running {
             return;
         }
+        self.ask_at_once(now, node);
+    }
+
+    /// Watches a node that may have been silent for a while already.
+    pub(super) fn ask_at_once(&mut self, now: Time, node: NodeId) {
         let was_trusted = self.trust.is_in_crowd() && !self.nodes.contains_key(&node);
         self.watch(now, node.into());
         if let Some(watched) = self.nodes.get_mut(&node).filter(|_| was_trusted) {
@@ -707,6 +723,21 @@ impl FailureDetector {
         self.nodes.get(&node).is_some_and(|node| node.is_late(now))
     }
 
+    /// Returns whether the node has made a round trip with this one, and has not been late since.
+    pub(super) fn is_answering(&self, now: Time, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.has_answered && !node.is_late(now))
+    }
+
+    /// Returns whether the node is watched, and has made no round trip since then.
+    pub(super) fn is_silent_since(&self, since: Time, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.last_good <= since)
+    }
+
+    /// Returns whether this node's own loop has lately run late.
+    pub(super) fn is_lagging(&self) -> bool {
+        self.score.is_lagging()
+    }
+
     /// Returns whether the node's latest messages may have been written on the other side of a partition.
     pub fn was_lately_unhealthy(&self, now: Time, node: NodeId) -> bool {
         self.nodes.get(&node).and_then(|node| node.unhealthy_at).is_some_and(|at| now - at < WATCH_FOR)
@@ -726,11 +757,11 @@ impl FailureDetector {
         self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)
     }
 
-    /// Returns whether trust in the node has ended, and it has yet to answer.
+    /// Returns whether trust in the node has ended or is about to, and it has yet to answer.
     pub fn is_unconfirmed(&self, node: NodeId) -> bool {
         self.trust.is_in_crowd()
             && (self.trust.is_in_doubt(node)
-                || self.nodes.get(&node).is_some_and(|it| it.was_trusted && !it.has_answered))
+                || self.nodes.get(&node).map_or(self.trust.is_shaken(), |it| it.was_trusted && !it.has_answered))
     }
 
     /// Lists the nodes that something relies on, and that are presumed to answer although they are not watched.
