@@ -132,6 +132,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [stage-maps](stage-maps.md) | The owner maps each stage's indices to nodes, from its first results. | The quarter night sends 1.02 times its data, against 1.9. |
 | [outboxes](outboxes.md) | A node sends its stripes in batches, from one outbox for each sink, and does not wait for its slowest. | A quarter fewer packets, and a third of the small ones. |
 | [stragglers](stragglers.md) | A late node's readers are shared out, and read from the makers. | In a model, a machine that slows to a tenth adds 5 s to a job, against 56 s. |
+| [dear-readers](dear-readers.md) | A reader that is dear to move waits for a suspect node. | False suspicions spread one job's readers over 329 nodes. |
 | [sharing-by-size](sharing-by-size.md) | Jobs keep their nodes while others come and go, and far larger jobs yield. | In a model, mixed jobs take 7.6 s, against 9.0 with least remaining work first. |
 
 ## Memory and disk
@@ -243,6 +244,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | Log | What it holds |
 |---|---|
 | [where-the-time-goes](runs/where-the-time-goes.md) | The heavy night on 400 machines: its limit, its phases, what the machines did, and why the last were last. |
+| [nights-with-profiles](runs/nights-with-profiles.md) | The heavy and stormy nights on 400 machines, with a profile of each machine. |
 | [rules-for-guesses](runs/rules-for-guesses.md) | What the rules for values, endings, writers and ids cost, and what records under faults showed. |
 | [refuges-and-further-copies](runs/refuges-and-further-copies.md) | Records under faults, the main job on 1 to 70 nodes, and what refuges and further copies missed. |
 | [main-job-speed](runs/main-job-speed.md) | The main job's times at each stage. A hundred times Ray's speed was missed, at 63 to 73 times. |

@@ -129,5 +129,3 @@ Three runs of each in turn, with the `quick` build on 32 cores: d9997d36, and th
 | Round trips a second | 1,924, 1,806, 1,939 | 1,778, 1,827, 1,816 |
 
 The floor drifted too, so on 32 nodes the job went only from 3.8 times its floor to 3.6.
-
-The questions for 400 machines, with every machine profiled: what stalls some nodes after a wave, what saturates the largest driver, and do the cures end the stormy night?
