@@ -5,7 +5,7 @@
 //! therefore never has much in flight, and an ordinary read never waits behind more than a window.
 //!
 //! The other nodes also share one window, in which they take turns. The reader of a lost sink asks hundreds of makers, and
-//! their answers together would take all of its machine's memory, network and core.
+//! their answers together could be more than its machine has memory for.
 //!
 //! This module neither chooses sources nor sends anything. `sources` and `puller` do that.
 
@@ -28,7 +28,8 @@ pub(super) const STEP_BYTES: u64 = 4 << 20;
 /// At most this much may be in flight to one source for paced requests, or one piece if that is more.
 const WINDOW_BYTES: u64 = 4 * STEP_BYTES;
 /// The size of the window that the other nodes share, for each of this node's CPUs. No batch takes more than a step of it.
-const SHARED_WINDOW_BYTES: u64 = 8 * STEP_BYTES;
+/// A busy maker takes most of a second to answer, so a quarter of this seemed to hold readers to half of their links. See journal/catching-up.md.
+const SHARED_WINDOW_BYTES: u64 = 32 * STEP_BYTES;
 /// A request searches this many queues for one to join. If it finds none it starts another queue, which is only less
 /// efficient.
 const QUEUES_SEARCHED: usize = 32;
@@ -369,11 +370,11 @@ mod tests {
             batches.into_iter().zip(&mut ids).for_each(|(batch, id)| pulls.mark_in_flight(id, batch));
             asked
         };
-        assert_eq!(send(&mut pulls, NOW), holders[..8]);
+        assert_eq!(send(&mut pulls, NOW), holders[..32]);
         assert_eq!(send(&mut pulls, NOW), []);
         pulls.complete(RequestId(0));
-        assert_eq!(send(&mut pulls, NOW), holders[8..9]);
-        assert_eq!(send(&mut pulls, NOW + FETCH_HOLDS_ITS_PLACE_FOR), holders[9..17]);
+        assert_eq!(send(&mut pulls, NOW), holders[32..33]);
+        assert_eq!(send(&mut pulls, NOW + FETCH_HOLDS_ITS_PLACE_FOR), holders[33..65]);
     }
 
     #[test]
