@@ -395,6 +395,8 @@ pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
 pub const ASK_FOR_CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// How long a draining co-holder may make no progress with a repair before it is no longer counted on.
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
+/// How long a node of a large cluster may hold back the news that it has taken a repair of something that can be computed again.
+pub const REPORT_REPAIRS_WITHIN: Duration = Duration::from_secs(1);
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.
 pub const FLUSH_REPORTS_WITHIN: Duration = SUSPECT_AFTER;
 /// A node spares its disk for this long after its last task, when it verifies its replicas for a joining node. In the gaps of a

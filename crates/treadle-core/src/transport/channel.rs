@@ -42,6 +42,8 @@ pub(crate) struct Channel {
     /// The messages that have not been put in a packet yet, each with its weight. A withdrawn one leaves its weight.
     waiting: VecDeque<(Option<Message>, usize)>,
     waiting_bytes: usize,
+    /// Until this time the waiting messages leave only in a packet that something else causes.
+    held_until: Option<Time>,
     /// The total weight of every message that has ever been queued.
     sent_bytes: u64,
     /// If this is set, the last packet of the next flush asks the peer to acknowledge at once.
@@ -117,6 +119,13 @@ impl Channel {
         self.waiting_bytes += weight;
         self.sent_bytes += weight as u64;
         self.waiting.push_back((Some(message), weight));
+        self.held_until = None;
+    }
+
+    pub fn send_by(&mut self, time: Time, message: Message, weight: usize) {
+        let held_until = if self.waiting.is_empty() { Some(time) } else { self.held_until.min(Some(time)) };
+        self.send(message, weight);
+        self.held_until = held_until;
     }
 
     pub fn probe(&mut self, now: Time) {
@@ -206,6 +215,7 @@ impl Channel {
     /// so far.
     pub fn request_acknowledgement(&mut self) -> u64 {
         self.wants_acknowledgement |= !self.is_delivered();
+        self.held_until = None;
         self.sent_bytes
     }
 
@@ -239,10 +249,11 @@ impl Channel {
             || self.acknowledge_due
             || (self.wants_acknowledgement && self.waiting.is_empty())
             || self.flags != PacketFlags::default()
-            || (!self.waiting.is_empty() && self.in_flight_bytes < self.window())
+            || (!self.waiting.is_empty() && self.held_until.is_none() && self.in_flight_bytes < self.window())
     }
 
     pub fn tick(&mut self, now: Time) {
+        self.held_until.take_if(|time| now >= *time);
         self.acknowledge_due |= self.bytes_to_acknowledge > 0 && now >= self.acknowledge_at;
         if !self.in_flight.is_empty() && now - self.quiet_since >= self.probe_after() {
             self.quiet_since = now;

@@ -95,6 +95,16 @@ impl Transport {
         self.send_on(to, lane, message, weight);
     }
 
+    /// Queues a small message that waits for the next packet to that peer, but only until the first tick from this time on.
+    /// It keeps its place in the order.
+    pub fn send_by(&mut self, time: Time, to: Endpoint, message: Message) {
+        self.messages_sent += 1;
+        let weight = message.weight();
+        if let Some(channel) = self.channel(to, Lane::Main) {
+            channel.send_by(time, message, weight);
+        }
+    }
+
     /// Queues a message that means the same whatever it overtakes, and whatever overtakes it.
     pub fn send_in_bulk(&mut self, to: Endpoint, message: Message) {
         let weight = message.weight();

@@ -243,3 +243,20 @@ fn a_reply_never_waits_behind_bulk_data() {
     let _held_up = ends[1].flush(Time(0));
     assert_eq!(push_and_reply(&mut ends, Time(0)).lane, Lane::Main);
 }
+
+#[test]
+fn messages_that_may_wait_leave_together_at_their_time_or_ahead_of_one_that_may_not() {
+    let (mut transport, due) = (Transport::new(node(0)), Time(0) + TICK);
+    let sent = |transport: &mut Transport, now| {
+        transport.tick(now);
+        Vec::from_iter(transport.flush(now).into_iter().filter_map(|packet| Some(packet.messages?.len())))
+    };
+    transport.send_by(due, node(1), numbered(0, Lane::Main));
+    transport.send_by(due + TICK, node(1), numbered(1, Lane::Main));
+    assert_eq!([sent(&mut transport, Time(0)), sent(&mut transport, due)], [vec![], vec![2]]);
+
+    transport.send_by(due + TICK, node(1), numbered(2, Lane::Main));
+    transport.send(node(1), numbered(3, Lane::Main));
+    transport.send_by(due + TICK, node(1), numbered(4, Lane::Main));
+    assert_eq!(sent(&mut transport, due), [3]);
+}

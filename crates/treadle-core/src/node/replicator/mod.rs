@@ -225,7 +225,7 @@ impl Replicator {
                 let (kept, progress) = self.restorer.on_decided(rerun, nth, admission);
                 if let Some(stripe) = kept.filter(|it| self.table.get(it).is_none() && store.parts().bytes_of(it) > 0) {
                     self.track(ctx, peers, store, stripe.clone(), ReplicaSet::new([], true).recomputable_if(true));
-                    store.report_added(ctx, stripe);
+                    store.report_added(ctx, stripe, false);
                 }
                 match progress {
                     Progress::UnderWay => {}

@@ -135,13 +135,16 @@ impl Receiver {
                 table.want_spare(&stripe);
             }
             peers.publish_that_replicas_exist(ctx);
-            if matches!(origin, PushOrigin::Repair(_)) {
+            if let PushOrigin::Repair(repair) = &origin {
                 let (attempt_id, replaces) = (stripe.attempt_id, Some(from).filter(|from| !holders.contains(from)));
                 for node in holders.iter().copied().filter(|&node| node != ctx.me()).collect::<Vec<_>>() {
                     let (indices, gaps) = (stripe.indices.clone(), store.parts().gaps_in(&stripe));
                     ctx.send_to_node(node, NodeToNode::ReplicaAdded { attempt_id, indices, replaces, gaps });
                 }
-                store.report_added(ctx, stripe.clone());
+                // After a wave, hundreds of nodes would each send the same driver a packet for every stripe.
+                let is_source_staying = replaces.is_none() && !repair.is_from_a_drain;
+                let may_wait = peers.uses_relays() && is_source_staying && repair.is_recomputable && !wants_spare;
+                store.report_added(ctx, stripe.clone(), may_wait);
             }
         }
         match (origin, push_result, self.held.get_mut(&from)) {

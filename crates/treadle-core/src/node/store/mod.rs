@@ -74,7 +74,7 @@ use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::piece;
 use crate::protocol::segment::{Contents, Segment};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{DISK_UNUSABLE_AFTER, REPLACE_UNREADABLE_AFTER};
+use crate::protocol::timing::{DISK_UNUSABLE_AFTER, REPLACE_UNREADABLE_AFTER, REPORT_REPAIRS_WITHIN};
 
 #[derive(Debug, Default)]
 pub(crate) struct Store {
@@ -555,14 +555,19 @@ impl Store {
         }
     }
 
-    /// Tells the responsible process that this node now holds a stripe.
-    pub fn report_added(&self, ctx: &mut Context, StripeId { attempt_id, indices }: StripeId) {
-        self.report_any_damage(ctx, self.responsible_for(ctx, attempt_id), attempt_id);
+    /// Tells the responsible process that this node now holds a stripe. A report that `may_wait` shares a packet with others.
+    pub fn report_added(&self, ctx: &mut Context, StripeId { attempt_id, indices }: StripeId, may_wait: bool) {
+        let owner = self.responsible_for(ctx, attempt_id);
+        self.report_any_damage(ctx, owner, attempt_id);
         let report = NodeToOwner::ReplicaReport {
             reported_up_to: self.parts.last_id().0,
             replicas: vec![(attempt_id, indices)],
         };
-        ctx.send_to_owner(self.responsible_for(ctx, attempt_id), report);
+        if may_wait {
+            ctx.transport.send_by(ctx.now() + REPORT_REPAIRS_WITHIN, owner.into(), Message::NodeToOwner(report));
+        } else {
+            ctx.send_to_owner(owner, report);
+        }
     }
 
     /// Tells the responsible process that this node was asked for a piece, and has no good copy of it.
