@@ -50,7 +50,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [chains](chains.md) | Past stages stay back to a checkpoint, which is on fixed circles of nodes. | Simulated, 25 shuffles of 427 s take 505 s with a tenth lost every 120 s, and never used to end. |
 | [waves](waves.md) | Repair begins at suspicion, and a rerun stores only the stripes that were lost. | With a machine replaced every 10 s, a job of 40 s takes 45 s, and never used to end. |
 | [zones](zones.md) | A node's id has its zone, and two replicas go to two zones. | With three zones a shuffle sends 1.29 times its data, and outlives a zone with no rerun. |
-| [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. |
+| [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. Twenty joiners have each replica read 1.4 times. |
 | [draining](draining.md) | A draining node copies its own replicas away. | Two drains beside a paused driver take 1.1 s, and used to hang. |
 | [drain-deadlines](drain-deadlines.md) | A drain can have a deadline, and a node can be forgotten. | A third of the machines leave a shuffle in 4 to 7 s, and no task runs twice. |
 | [transferring-tasks](transferring-tasks.md) | A drained worker gives its unstarted tasks to the driver. | Two of five kinds of endless drain now end. |

@@ -26,7 +26,7 @@ Only one design was built (c2c4586 and the commits that follow it). We weighed t
 - **A reply takes about 4 MiB from the disk.** It covers the first pieces that were asked for, or one range of a piece
   over 8 MiB, and the reader asks for the rest. So the holder keeps no state between requests, and another holder can
   carry on from the same offset.
-- **A read of over 16 MiB is paced and streamed.** Its requests go under a window for each source, and its pieces go on
+- **A read of over 16 MiB is paced and streamed.** Its requests go under a window for each source and [one for all](catching-up.md), and its pieces go on
   to the worker or driver as they come. Smaller reads, which include the [main job](main-job.md)'s, still go as one
   request to each node.
 - **Tasks are admitted by the size of their inputs.**
