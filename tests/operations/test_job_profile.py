@@ -84,16 +84,22 @@ def test_subtasks_memory_and_repeats_are_measured_and_equal_tasks_are_not_blamed
             raise OSError
 
     def parent():
-        return treadle.get(named("child\x1b[2J", lambda: len(b"x" * (200 * MIB))).remote())
+        began = time.monotonic()
+        treadle.get(named("child\x1b[2J", lambda: len(b"x" * (200 * MIB))).remote())
+        return time.monotonic() - began
 
-    treadle.init(up())
-    treadle.get([named("parent", parent).remote(), named("flaky", fail_once, retry_exceptions=True).remote()])
+    address, began = up(), time.monotonic()
+    treadle.init(address)
+    ran, _ = treadle.get([named("parent", parent).remote(), named("flaky", fail_once, retry_exceptions=True).remote()])
     eventually(lambda: ask("jobs", "--all")["jobs"] and len(rows_of(ask("jobs", "nightly", "--profile"))) == 3)
+    treadle.shutdown()
+    lived = time.monotonic() - began
     rows, causes = end_job()
     assert 200 * MIB < rows["child\x1b[2J"]["memory_bytes"]["max"] < 400 * MIB
     assert (rows["flaky"]["attempts"], rows["flaky"]["repeated"]) == (2, 1)
-    # The test's own questions are time in the driver.
-    assert [cause for cause in causes.values() if cause["function"] != "flaky" and cause["kind"] != "driver"] == []
+    # The test's own questions are time in the driver, which is named from a second on. The parent's time is not.
+    assert 1e6 <= causes.pop("driver", {"cost_us": 1e6})["cost_us"] <= max(1e6, (lived - ran) * 1e6)
+    assert [cause for cause in causes.values() if cause["function"] != "flaky"] == []
     assert "\x1b" not in run("jobs", "nightly", "--profile")
     assert "<JOB>" in refusal("jobs", "--profile")
 

@@ -48,8 +48,7 @@ def test_a_job_waits_for_room_says_who_has_it_and_goes_on_when_that_ends(capfd, 
             refs = [make.remote(number, log) for number in range(60)]
             answer = total.remote(*refs)
             eventually(lambda: named in treadle.why(refs[-1]))
-            # The tasks that were sent before any result was known come first among its inputs.
-            eventually(lambda: all(words in treadle.why(answer) for words in ("it needs 120.", "ann's")))
+            assert "it needs 120." in treadle.why(answer) and "ann's" in treadle.why(answer)
             assert named in run("jobs", "--address", address)
             eventually(lambda: "This job waits for room" in capfd.readouterr().err)
             small = "treadle.init({!r}); say(len(treadle.get(treadle.remote(lambda: bytes(2**20)).remote())))"
@@ -106,6 +105,55 @@ def test_a_job_that_fits_beside_a_service_does_not_wait_for_it_to_end(job):
             step = treadle.remote(lambda part: time.sleep(0.05) or part[::-1])
             refs = [step.remote(ref) for ref in refs]
         assert all(treadle.get(treadle.remote(lambda part: len(part)).remote(ref), timeout=25) for ref in refs[::10])
+
+
+@pytest.mark.parametrize("order", ["forwards", "backwards", "in batches", "by tasks"])
+def test_a_job_that_drops_what_it_has_read_goes_on_beside_a_holder_of_half_the_room(order):
+    with (
+        connected_fleet(2, **SMALL_NODES) as fleet,
+        driver(SERVICE.format(address=fleet.members[0].address, mib=50)) as service,
+    ):
+        service.hear()
+        kept = [treadle.put(bytes(MIB)) for _ in range(15)]
+        slow = treadle.remote(max_retries=0)(lambda number: time.sleep(0.05) or bytes([number]) * MIB)
+        refs, read = [slow.remote(number) for number in range(60)], 0
+        if order == "backwards":
+            refs.reverse()
+        if order == "by tasks":
+            refs = [total.remote(*refs[first : first + 4]) for first in range(0, 60, 4)]
+        batch = 5 if order == "in batches" else 1
+        while refs:
+            read += sum(it if order == "by tasks" else it[0] for it in treadle.get(refs[:batch], timeout=25))
+            del refs[:batch]
+        assert read == sum(range(60)) and len(treadle.get(kept)) == 15
+
+
+TOO_LARGE = """
+import time
+treadle.init({address!r})
+slow = treadle.remote(lambda: time.sleep(0.05) or bytes(2**20))
+refs = [slow.remote() for _ in range(300)]
+treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+try:
+    treadle.get(refs[200])
+except treadle.exceptions.OutOfDiskError as error:
+    say(error)
+"""
+
+
+def test_a_job_that_is_larger_than_the_cluster_takes_no_room_from_a_running_one_and_is_refused():
+    with connected_fleet(2, **SMALL_NODES) as fleet:
+        address = fleet.members[0].address
+        refs = [make.remote(number) for number in range(12)]
+        treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+        # A running task keeps this job from counting as idle.
+        running = treadle.remote(num_cpus=0)(lambda: time.sleep(600)).remote()
+        with driver(TOO_LARGE.format(address=address)) as too_large:
+            eventually(lambda: "waits for room" in run("jobs", "--address", address))
+            refs += [make.remote(number) for number in range(12, 30)]
+            assert treadle.get(total.remote(*refs), timeout=15) == sum(range(30))
+            assert "This job needs about 600." in too_large.hear()
+        treadle.cancel(running, force=True)
 
 
 def test_tasks_of_unknown_size_that_wait_for_each_other_all_start_while_another_job_waits(gate):

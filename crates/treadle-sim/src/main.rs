@@ -136,12 +136,13 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
     let failed: usize = failures.values().map(Vec::len).sum();
     let by_fault = by_fault.iter().map(|(fault, (failed, all))| format!("{fault:?} {failed}/{all}"));
     println!("Failed, of the seeds that met one kind of fault: {}", by_fault.collect::<Vec<_>>().join(", "));
-    let RunStats { steps, tasks_started, values_read, failures_read, faults, tasks_cut, allowed_errors } = total;
+    let RunStats { steps, tasks_started, values_read, failures_read, faults, tasks_cut, allowed_errors, .. } = total;
     println!("{failed} of {count} seeds failed in {:.1?}", began.elapsed());
     println!(
         "The rest: {steps} steps, {tasks_started} tasks, {values_read} values, {failures_read} errors, {faults} faults"
     );
     println!("{tasks_cut:>9} tasks were cut from the lineage");
+    println!("{:>9} runs had a job that was told to wait for room", total.runs_that_waited_for_room);
     allowed_errors.iter().for_each(|(allowed_error, uses)| println!("{uses:>9} errors allowed by {allowed_error:?}"));
     failures.is_empty()
 }

@@ -107,6 +107,8 @@ pub struct RoomVerdict {
     pub is_capacity_final: bool,
     /// What the whole job needs.
     pub need: u64,
+    /// How much an owner that waits may store for now, to show that it drops its results.
+    pub window: u64,
     /// The other jobs that hold most, or have been promised most. Only a job that waits is told of them.
     pub holders: Vec<Holder>,
     pub further_holders: u32,

@@ -34,12 +34,14 @@ pub enum AllowedError {
     ActorStateHasNoCopy,
     /// Memory and disk were exhausted.
     NoRoom,
+    /// A job waited in vain, for the stated time, for room that idle jobs held or that the cluster did not have.
+    RoomRefused,
     /// A borrower was silent to the owner for an hour.
     BorrowerSilentForAnHour,
 }
 
 impl AllowedError {
-    const ALL: [Self; 14] = [
+    const ALL: [Self; 15] = [
         Self::DestroyedBeforeRepairWasDue,
         Self::OneCopyByChoice,
         Self::NoSecondNode,
@@ -53,6 +55,7 @@ impl AllowedError {
         Self::ActorCallInFlight,
         Self::ActorStateHasNoCopy,
         Self::NoRoom,
+        Self::RoomRefused,
         Self::BorrowerSilentForAnHour,
     ];
 

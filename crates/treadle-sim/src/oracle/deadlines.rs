@@ -60,7 +60,8 @@ impl Oracle {
 
         let has_stalled = self.last_activity.max(self.last_fault) < period.from;
         let has_lost_nothing = || self.awaited_tasks(waiter, period).iter().any(|&id| self.cannot_run_yet(id, period));
-        let is_excused = || has_lost_nothing() || self.awaits_a_stalled_disk(reader, waiter, period);
+        let lacks_room = || self.awaited_tasks(waiter, period).iter().any(|&id| self.waits_for_room(id, period));
+        let is_excused = || has_lost_nothing() || lacks_room() || self.awaits_a_stalled_disk(reader, waiter, period);
         assert!(!has_stalled || is_excused(), "no progress: {reader:?} {waiter:?}");
     }
 

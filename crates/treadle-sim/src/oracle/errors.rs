@@ -143,7 +143,9 @@ impl Oracle {
             }
             // The simulator takes no samples of memory, so no worker can run out of it.
             Failure::OutOfMemory { .. } | Failure::TooManyObjects { .. } => None,
-            Failure::RoomRefused { .. } => None,
+            Failure::RoomRefused { .. } => {
+                tasks.any(|(id, _)| self.may_be_refused_room(id)).then_some(Allowed(AllowedError::RoomRefused))
+            }
             Failure::NoRoom { .. } => {
                 ancestry.iter().any(|&it| self.found_no_room(it)).then_some(Allowed(AllowedError::NoRoom))
             }

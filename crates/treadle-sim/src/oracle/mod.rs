@@ -10,6 +10,7 @@
 //! - `repeats` checks that no task is started again too soon, and that a superseded attempt is stopped.
 //! - `groups` checks that no bundle is reserved twice, or leaked.
 //! - `deadlines` checks that every waiter is answered in time.
+//! - `room` checks that a job waits only for room that is really short, and never in a deadlock.
 //! - `diagnosis` writes the message for an error that is not allowed.
 
 mod actors;
@@ -26,6 +27,7 @@ mod reachability;
 mod repeats;
 mod replicas;
 mod retries;
+mod room;
 mod silences;
 mod tasks;
 #[cfg(test)]
@@ -87,6 +89,7 @@ pub struct Oracle {
     possibly_dangling: Set<RecordId>,
     actors: Map<RecordId, Actor>,
     groups: groups::Groups,
+    room: room::Room,
     records: Map<RecordId, RecordHistory>,
     pieces: Map<(AttemptId, u32), PieceHistory>,
     returned: Map<ObjectId, Vec<ReturnedRef>>,
@@ -152,6 +155,7 @@ pub struct RunStats {
     pub failures_read: u64,
     pub faults: u64,
     pub tasks_cut: u64,
+    pub runs_that_waited_for_room: u64,
     pub allowed_errors: AllowedErrorCounts,
 }
 
@@ -163,6 +167,7 @@ impl AddAssign for RunStats {
         self.failures_read += other.failures_read;
         self.faults += other.faults;
         self.tasks_cut += other.tasks_cut;
+        self.runs_that_waited_for_room += other.runs_that_waited_for_room;
         self.allowed_errors += other.allowed_errors;
     }
 }

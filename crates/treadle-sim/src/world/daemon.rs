@@ -22,9 +22,6 @@ use crate::oracle::End;
 use crate::python::ACTOR_RESOURCE;
 
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
-/// These disks have no real limit. The larger jobs gossip their claims to this much, and all fit in it.
-/// `lockstep/overfull.rs` has the nights on which they do not.
-const SURVEYED_DISK_BYTES: u64 = 256 << 20;
 /// A slow node runs only in the first tenth of each period of this length.
 const THROTTLE_PERIOD_MICROS: u64 = 100_000;
 
@@ -112,7 +109,7 @@ impl World {
         self.daemons.insert(id, daemon);
         self.topology.set_listener(site, id);
         self.oracle.born(id.into(), site);
-        self.tell(id, Event::DiskSurveyed(DiskSize { bytes: SURVEYED_DISK_BYTES, device: None }));
+        self.tell(id, Event::DiskSurveyed(DiskSize { bytes: self.plan.disk_bytes, device: None }));
         self.wake_node(id, now);
         self.event_queue.after(self.rng.millis(1..500), SimEvent::Heartbeat(id));
         if let Some(through) = through {

@@ -10,6 +10,7 @@ use treadle_core::protocol::message::{Inheritance, OwnerToOwner};
 use treadle_core::protocol::message::{Message, NodeToOwner, OwnerToNode};
 use treadle_core::protocol::outcome::Outcome;
 use treadle_core::protocol::piece;
+use treadle_core::protocol::room::RoomVerdict;
 
 use super::World;
 use crate::oracle::{Inventory, Replica};
@@ -32,10 +33,11 @@ impl World {
             }
         }
         let may_be_damaged = self.injected_faults.contains(&Fault::FlipByte);
-        let mut inventory = Inventory::default();
+        let (mut inventory, mut stored_bytes) = (Inventory::default(), Map::default());
         for (&node, daemon) in &self.daemons {
             for (attempt_id, index, extent) in daemon.node.stored_pieces() {
                 let bytes = daemon.disk.read(&extent).expect("a store lists only files that it has written");
+                *stored_bytes.entry(attempt_id.record.owner).or_default() += bytes.len() as u64;
                 let intact = !may_be_damaged || piece::open(&bytes, attempt_id.record.object(index)).is_some();
                 let listed = recorded_locations
                     .get(&attempt_id)
@@ -45,6 +47,7 @@ impl World {
             }
         }
         self.oracle.take_inventory(inventory);
+        self.oracle.note_stored_bytes(stored_bytes);
     }
 
     /// Tells the oracle of the attempts that an owner is sending in this frame, and of the records that it acknowledges.
@@ -82,4 +85,13 @@ impl World {
 pub(super) fn asks_for_room(frame: &Frame) -> bool {
     let Frame::Packet(Packet { messages: Some(messages), .. }) = frame else { return false };
     messages.iter().any(|message| matches!(message, Message::NodeToOwner(NodeToOwner::DiskFull { .. })))
+}
+
+/// Lists what a node rules in this frame on a process's claim to room.
+pub(super) fn room_verdicts(frame: &Frame) -> impl Iterator<Item = &RoomVerdict> {
+    let messages = if let Frame::Packet(packet) = frame { packet.messages.as_ref() } else { None };
+    messages.into_iter().flat_map(|it| it.iter()).filter_map(|message| match message {
+        Message::NodeToOwner(NodeToOwner::RoomVerdict(verdict)) => Some(&**verdict),
+        _ => None,
+    })
 }

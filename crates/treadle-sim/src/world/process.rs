@@ -17,7 +17,7 @@ use treadle_core::protocol::task::Job;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, LINK_SAMPLE_PERIOD};
 
-use super::inspection::asks_for_room;
+use super::inspection::{asks_for_room, room_verdicts};
 use super::links::Wire;
 use super::topology::Drops;
 use super::{CHECK_INVARIANTS_EVERY, SimEvent, Site, World};
@@ -145,6 +145,7 @@ impl World {
         for frame in inbox.drain(..batch) {
             self.trace.note(now, format_args!("{id:?} <- {frame:?}"));
             let before: Option<BTreeSet<_>> = asks_for_room(&frame).then(|| owner.tasks_in_lineage().collect());
+            room_verdicts(&frame).for_each(|verdict| self.oracle.told_of_room(id, verdict));
             owner.handle(local, frame);
             if let Some(before) = before {
                 self.oracle.dropped_for_room(before.difference(&owner.tasks_in_lineage().collect()).copied());

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::capacity::{Capacity, CapacityMeter};
-use self::rules::{Applicant, Standing, rule};
+use self::rules::{Applicant, Standing, rule, window};
 use crate::node::cluster::{Cluster, Peers};
 use crate::node::context::Context;
 use crate::protocol::ids::{JobId, OwnerId};
@@ -186,11 +186,12 @@ impl Room {
         let last = Place { arrival: stamp, turn: stamp, is_admitted: false };
         let mut jobs = BTreeMap::new();
         for (_, RoomNeed { job, user, held, held_in_workers, need, .. }, place, activity) in claims {
-            let new = Applicant { job: *job, held: 0, need: 0, activity, place: last };
+            let new = Applicant { job: *job, held: 0, need: 0, growing_owners: 0, activity, place: last };
             let (sum, _, counted_by_driver) = jobs.entry(*job).or_insert_with(|| (new, user.clone(), 0));
             let twice = *held.min(counted_by_driver);
             *counted_by_driver = *counted_by_driver - twice + held_in_workers;
             (sum.held, sum.need) = (sum.held + held - twice, sum.need + need.max(held) - twice);
+            sum.growing_owners += u64::from(need > held);
             sum.activity = sum.activity.min(activity);
             sum.place =
                 place.into_iter().chain([sum.place]).min_by_key(|it| (it.arrival, !it.is_admitted)).unwrap_or(last);
@@ -229,7 +230,7 @@ impl Room {
                 Some((old, place)) => {
                     (place, old.activity) != (claim.place, new.activity)
                         || differs(old.need, new.need, old.need)
-                        || (self.is_crowded && differs(old.held, new.held, old.need))
+                        || (self.is_crowded && differs(old.held, new.held, old.need.min(capacity)))
                         || (self.is_crowded && (old.held == old.need) != (new.held == new.need))
                 }
             };
@@ -277,7 +278,8 @@ impl Docket {
             Vec::from_iter(others.map(holder).filter(|it| it.bytes > capacity.bytes / GOSSIP_FROM_ONE_IN));
         holders.sort_by_key(|holder| Reverse(holder.bytes));
         let further_holders = holders.drain(holders.len().min(HOLDERS_NAMED)..).len() as u32;
-        RoomVerdict { need: self.jobs[nth].need, holders, further_holders, ..verdict }
+        let window = window(capacity.bytes, &self.jobs, standings, nth);
+        RoomVerdict { need: self.jobs[nth].need, window, holders, further_holders, ..verdict }
     }
 }
 

@@ -16,12 +16,17 @@ const RESERVED_ONE_IN: u64 = 16;
 /// Jobs are admitted together only if they would still fit after the loss of one machine in this many.
 const LOST_ONE_IN: u64 = 10;
 
+/// The windows of all the jobs that wait take no more than one part in this many.
+const WINDOWS_ONE_IN: u64 = 8;
+
 /// The sum of one job's claims.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Applicant {
     pub job: JobId,
     pub held: u64,
     pub need: u64,
+    /// How many of its owners have more to store.
+    pub growing_owners: u64,
     pub activity: Activity,
     /// For a job that has no place yet, the one that it would be given.
     pub place: Place,
@@ -42,8 +47,7 @@ const WAIT: Standing = Standing::InLine(Ruling::Wait);
 /// Returns the standing of each job.
 pub(super) fn rule(capacity: u64, jobs: &[Applicant]) -> Vec<Standing> {
     let standing = |job: &Applicant| if job.activity == Activity::Idle { Standing::Idle } else { WAIT };
-    let idle_bytes = jobs.iter().filter(|job| job.activity == Activity::Idle).map(|job| job.held).sum();
-    let mut court = Court { capacity, idle_bytes, jobs, standings: jobs.iter().map(standing).collect() };
+    let mut court = Court::new(capacity, jobs, jobs.iter().map(standing).collect());
     court.pass_small_jobs();
     let mut line = Vec::from_iter((0..jobs.len()).filter(|&nth| court.standings[nth] == WAIT));
     line.sort_by_key(|&nth| {
@@ -51,10 +55,31 @@ pub(super) fn rule(capacity: u64, jobs: &[Applicant]) -> Vec<Standing> {
         (!place.is_admitted, place.turn, place.arrival, job)
     });
     court.admit(&line);
-    if line.iter().all(|&nth| court.standings[nth] != GO || court.is_little(jobs[nth].need - jobs[nth].held)) {
+    if court.is_at_standstill() {
         court.break_standstill(&line);
     }
     court.standings
+}
+
+/// How much more each owner of a job that waits may store, in case it drops its results (`owner/room/window.rs`).
+///
+/// That is room which nobody else could use: no job that goes on has much left to store, the margins are kept, and every
+/// other job that waits will still fit in its turn.
+pub(super) fn window(capacity: u64, jobs: &[Applicant], standings: &[Standing], of: usize) -> u64 {
+    let court = Court::new(capacity, jobs, standings.to_vec());
+    if !court.is_at_standstill() {
+        return 0;
+    }
+    let line = || (0..jobs.len()).filter(|&nth| matches!(standings[nth], Standing::InLine(_)));
+    let waiting = || line().filter(|&nth| standings[nth] != GO);
+    let taken = || line().map(|nth| if standings[nth] == GO { jobs[nth].need } else { jobs[nth].held });
+    let (total, largest) = (taken().sum::<u64>(), taken().max().unwrap_or(0));
+    let margins = [court.most().saturating_sub(total), court.half().saturating_sub(total - largest)];
+    let left = court.room().saturating_sub(waiting().map(|nth| jobs[nth].held).sum());
+    let others = waiting().filter(|&nth| nth != of && standings[nth] == WAIT && jobs[nth].need <= capacity);
+    let left_by_others = others.map(|nth| left.saturating_sub(jobs[nth].need - jobs[nth].held));
+    let spare = left_by_others.chain(margins).fold(capacity / WINDOWS_ONE_IN, u64::min);
+    spare / waiting().map(|nth| jobs[nth].growing_owners).sum::<u64>().max(1)
 }
 
 struct Court<'a> {
@@ -64,10 +89,29 @@ struct Court<'a> {
     standings: Vec<Standing>,
 }
 
-impl Court<'_> {
+impl<'a> Court<'a> {
+    fn new(capacity: u64, jobs: &'a [Applicant], standings: Vec<Standing>) -> Self {
+        let idle_bytes = jobs.iter().filter(|job| job.activity == Activity::Idle).map(|job| job.held).sum();
+        Self { capacity, idle_bytes, jobs, standings }
+    }
+
     /// What the jobs in the line can have at the very most.
     fn room(&self) -> u64 {
         (self.capacity - self.capacity / RESERVED_ONE_IN).saturating_sub(self.idle_bytes)
+    }
+
+    /// What they may have together, within the margins.
+    fn most(&self) -> u64 {
+        self.room().saturating_sub(self.capacity / LOST_ONE_IN)
+    }
+
+    /// What all but the largest may have together.
+    fn half(&self) -> u64 {
+        self.capacity.saturating_sub(self.idle_bytes) / 2
+    }
+
+    fn is_at_standstill(&self) -> bool {
+        self.jobs.iter().zip(&self.standings).all(|(job, &it)| it != GO || self.is_little(job.need - job.held))
     }
 
     fn is_little(&self, bytes: u64) -> bool {
@@ -88,8 +132,7 @@ impl Court<'_> {
     }
 
     fn admit(&mut self, line: &[usize]) {
-        let most = self.room().saturating_sub(self.capacity / LOST_ONE_IN);
-        let half = self.capacity.saturating_sub(self.idle_bytes) / 2;
+        let (most, half) = (self.most(), self.half());
         let mut total: u64 = line.iter().map(|&nth| self.jobs[nth].held).sum();
         let mut largest = line.iter().map(|&nth| self.jobs[nth].held).max().unwrap_or(0);
         let mut first_to_wait: Option<&Applicant> = None;
@@ -121,6 +164,7 @@ impl Court<'_> {
     ///
     /// Those that go on may be reading, and about to end or to add a stage, or may be services that never end. The margins
     /// are kept for their sake, except from a job of over half of the room, which the margins do not protect anyway.
+    /// Beside other jobs, none goes on unless all of its need fits. One that drops its results shows that in its [`window`].
     fn break_standstill(&mut self, line: &[usize]) {
         let jobs = self.jobs;
         let (going, waiting): (Vec<usize>, Vec<usize>) = line.iter().partition(|&&nth| self.standings[nth] == GO);
@@ -131,20 +175,19 @@ impl Court<'_> {
             candidates.extend(waiting.iter().find(|&&nth| self.standings[nth] == WAIT));
         }
         let held_by_waiting: u64 = waiting.iter().map(|&nth| jobs[nth].held).sum();
-        // A job that is larger than the cluster may yet drop its first results, as a pipeline does.
         let is_oversize = |nth: usize| jobs[nth].need > self.capacity;
         let first = |test: &dyn Fn(usize) -> bool| candidates.iter().copied().find(|&nth| test(nth));
         let runner_beside = |taken: u64| {
             let room_for = |nth: usize| self.room().saturating_sub(taken + held_by_waiting - jobs[nth].held);
             // Only the stores can tell whether a job that has the cluster to itself fits.
             let is_alone = |nth: usize| self.is_little(self.idle_bytes + taken) && holders.iter().all(|&it| it == nth);
-            first(&|nth| jobs[nth].need <= room_for(nth))
-                .or_else(|| first(&|nth| is_alone(nth) || (is_oversize(nth) && jobs[nth].held < room_for(nth))))
+            first(&|nth| jobs[nth].need <= room_for(nth)).or_else(|| first(&is_alone))
         };
         let runner = runner_beside(going.iter().map(|&nth| jobs[nth].need).sum());
         let decision = match runner.filter(|&nth| going.is_empty() || jobs[nth].need > self.capacity / 2) {
             Some(nth) => Some((nth, Ruling::Go)),
-            None if runner_beside(0).is_some() => None,
+            // The end of the jobs that go on may be worth waiting for, but not for a job that is larger than the cluster.
+            None if runner_beside(0).is_some_and(|nth| !is_oversize(nth)) => None,
             None if holders.iter().any(|&nth| jobs[nth].activity != Activity::Blocked) => None,
             None => {
                 let newest = holders.iter().copied().max_by_key(|&nth| (jobs[nth].place.arrival, jobs[nth].job));
@@ -176,6 +219,7 @@ mod tests {
             job: JobId { driver: OwnerId::driver(NodeId::new(0, 0), nth as u32) },
             held,
             need,
+            growing_owners: 1,
             activity: if need > held { Activity::Blocked } else { Activity::Working },
             place: Place { arrival: nth as u64, turn: nth as u64, is_admitted: held > 10 },
         };
@@ -227,9 +271,29 @@ mod tests {
     #[test]
     fn a_service_that_holds_a_little_for_ever_neither_stops_a_large_job_nor_hides_a_deadlock() {
         assert_eq!(rule(CAPACITY, &jobs(&[(50, 50), (0, 820)])), [GO, GO]);
-        assert_eq!(rule(CAPACITY, &jobs(&[(50, 50), (5, 9000)])), [GO, GO]);
         assert_eq!(rule(CAPACITY, &jobs(&[(50, 50), (400, 700), (400, 700)])), [GO, WAIT, stuck(Impasse::Deadlock)]);
         assert_eq!(rule(CAPACITY, &jobs(&[(300, 300), (300, 600), (300, 600)])), [GO, WAIT, WAIT]);
+    }
+
+    #[test]
+    fn a_job_that_is_larger_than_the_cluster_is_not_let_go_beside_another_nor_left_waiting() {
+        for held in [5, 200, 880] {
+            assert_eq!(rule(CAPACITY, &jobs(&[(50, 50), (held, 3000)])), [GO, stuck(Impasse::TooLarge)]);
+        }
+        assert_eq!(rule(CAPACITY, &jobs(&[(120, 300), (100, 3000)])), [GO, WAIT]);
+    }
+
+    #[test]
+    fn windows_take_only_room_that_nobody_else_could_use() {
+        let window_of_second = |sizes: &[(u64, u64)]| {
+            let jobs = jobs(sizes);
+            window(CAPACITY, &jobs, &rule(CAPACITY, &jobs), 1)
+        };
+        assert_eq!(window_of_second(&[(500, 500), (0, 600)]), 125);
+        assert_eq!(window_of_second(&[(500, 500), (0, 600), (0, 600)]), 62);
+        assert_eq!(window_of_second(&[(100, 500), (0, 600)]), 0);
+        assert_eq!(window_of_second(&[(500, 500), (300, 900)]), 38);
+        assert_eq!(window_of_second(&[(500, 500), (0, 600), (0, 930)]), 4);
     }
 
     /// The jobs arrive together, hold every stage until they end, and reveal each stage only when the last is done.

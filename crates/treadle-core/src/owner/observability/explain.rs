@@ -78,6 +78,12 @@ fn explain_task(
     let mut listed = task.input_list().map_or(&[][..], |it| tasks.input_lists().unread(it)).iter().copied();
     let first = tasks.sought_input(objects, task).map(|it| it.record).or(listed.next());
     let inputs = inline.chain(first).chain(listed.take(SEARCH_LIMIT).filter(is_pending));
+    // A stage that waits for room runs a few tasks meanwhile, and those are not what holds its reader up.
+    let is_held = |input: &RecordId| {
+        tasks.get(*input).is_some_and(|it| tasks.room().wait_of(&it.template, input.serial).is_some())
+    };
+    let held = tasks.room().has_held_tasks().then(|| inputs.clone().find(is_held)).flatten();
+    let inputs = held.into_iter().chain(inputs.filter(|&input| Some(input) != held));
     let explanation = Explanation::of(PendingReason::WaitingForInput).awaiting_all(inputs);
     if explanation.next.is_some() {
         return explanation;

@@ -6,12 +6,14 @@
 //! **Guarantees.** Tasks are sent until the node says otherwise, so nothing waits for an answer while there is room. A held task
 //! stays queued: it raises no error and spends no retry. Held tasks are refused only if an impasse has lasted, or if one task
 //! needs more of their results at once than the cluster can hold. Either way a sample from the whole stage is run first.
+//! A stage that waits still goes on as fast as its results are dropped (`window`).
 //!
 //! **Left to others.** `tasks` decides which tasks count (`tasks/room_waits.rs`). Reruns, actors, their calls, generators and
 //! puts are never held, although what they have stored counts.
 
 mod holdings;
 mod stage;
+mod window;
 
 use std::mem;
 use std::sync::Arc;
@@ -73,6 +75,8 @@ pub struct RoomGate {
     opened_at: Time,
     /// Since when the node has ruled the job stuck, while it has freed nothing.
     stuck_since: Option<Time>,
+    /// Whether a task of a sample or of a window has ended since the latest report, while the job was stuck.
+    has_tried: bool,
     /// The job has been stuck, so it counts on the room that its stages free as they read their inputs. That comes in steps
     /// and a little late, so a job that has the choice waits for all of its room instead.
     counts_on_inputs: bool,
@@ -100,6 +104,8 @@ impl RoomGate {
     pub fn on_ended(&mut self, template: &Template, serial: u64, bytes: Option<u64>) {
         let stage = self.stages.get_mut(&key_of(template)).expect("a ready task has a stage");
         self.has_news |= bytes > Some(0) || stage.held_tasks() > 0;
+        // Its reader must have the time to drop the result.
+        self.has_tried |= self.stuck_since.is_some() && stage.has_pass(serial);
         if !stage.remove_task(serial, bytes) {
             self.stages.remove(&key_of(template));
         }
@@ -191,6 +197,7 @@ impl RoomGate {
         }
         let held_in_workers = if ctx.is_driver() { objects.standby().stored_bytes() } else { 0 };
         let held = (self.holdings.bytes(objects) + held_in_workers).saturating_sub(workload.yielding_bytes);
+        self.stages.values_mut().for_each(|stage| stage.note_held(held));
         let activity = self.activity(ctx.now(), workload, held);
         // The tasks may be waiting for CPUs or GPUs that are held by a job which waits for this one's room.
         let has_lapsed =
@@ -222,7 +229,7 @@ impl RoomGate {
         if workload.task_changes != self.last_task_change.0 {
             self.last_task_change = (workload.task_changes, now);
         }
-        if held < self.last_held.0 {
+        if mem::take(&mut self.has_tried) || held < self.last_held.0 {
             self.stuck_since = self.stuck_since.map(|_| now);
         }
         if held != self.last_held.0 {
@@ -257,9 +264,11 @@ impl RoomGate {
     }
 
     /// Returns the held tasks that are to be queued again. A sample is drawn only at a tick, when the whole stage is held.
-    pub fn take_released(&mut self, ctx: &Context, is_tick: bool) -> Vec<u64> {
+    pub fn take_released(&mut self, ctx: &Context, objects: &Objects, is_tick: bool) -> Vec<u64> {
         let (is_closed, is_crowded) = (self.is_closed(), self.verdict.is_crowded);
-        let sample_bytes = self.bytes_for_sample(ctx.now()).filter(|_| is_tick);
+        let (held, window, is_due) = (self.last_held.0, self.verdict.window, self.is_trial_due(ctx.now()));
+        // Many jobs may wait, so the sample of one that is not about to be refused takes little.
+        let sample_bytes = if self.is_at_impasse() { u64::MAX } else { self.verdict.capacity / SAMPLE_ONE_IN };
         let mut released = Vec::new();
         for stage in self.stages.values_mut().filter(|stage| stage.held_tasks() > 0) {
             if is_tick {
@@ -267,22 +276,25 @@ impl RoomGate {
             }
             if !((is_closed || is_crowded) && must_wait(ctx, stage, is_closed)) || stage.has_room_for_scout() {
                 released.extend(stage.release_all());
-            } else if let Some(most_bytes) = sample_bytes {
-                released.extend(stage.release_sample(self.last_held.0, most_bytes));
+            } else if is_tick && (is_due || stage.seems_to_be_dropped(held)) {
+                released.extend(stage.release_sample(held, sample_bytes));
+                if self.too_large.is_none() {
+                    released.extend(stage.release_wanted(ctx, objects, held, window));
+                }
             }
         }
         released
     }
 
-    /// How much a sample may take, if the estimate must be put to the test. Many jobs may wait, so one that is not about to
-    /// be refused takes little, and only once it has waited for long or is likely to.
-    fn bytes_for_sample(&self, now: Time) -> Option<u64> {
-        if self.stuck_since.is_some() || self.too_large.is_some() {
-            return Some(u64::MAX);
-        }
-        let (waited, capacity) = (now - self.wait?.0, self.verdict.capacity);
-        let is_due = waited >= if self.verdict.need > capacity / 2 { MENTION_WAIT_AFTER } else { MENTION_WAIT_EVERY };
-        is_due.then_some(capacity / SAMPLE_ONE_IN)
+    fn is_at_impasse(&self) -> bool {
+        self.stuck_since.is_some() || self.too_large.is_some()
+    }
+
+    /// Whether the estimate must be put to the test: the job is about to be refused, has waited for long, or is likely to.
+    fn is_trial_due(&self, now: Time) -> bool {
+        let is_large = self.verdict.need > self.verdict.capacity / 2;
+        let after = if is_large { MENTION_WAIT_AFTER } else { MENTION_WAIT_EVERY };
+        self.is_at_impasse() || self.wait.is_some_and(|(since, _)| now - since >= after)
     }
 
     /// Returns the held tasks that must fail, with their error.

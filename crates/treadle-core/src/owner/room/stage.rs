@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 
+use super::window::{Sizes, Window};
 use crate::Set;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
 use crate::protocol::striping::STRIPE_FROM_PIECES;
 use crate::protocol::task::Template;
 
@@ -34,7 +37,10 @@ pub(super) struct Stage {
     sample: Option<(u64, u64)>,
     /// What the owner held when the first sample was drawn, and what the stage had made.
     before_sample: Option<(u64, u64)>,
+    /// What the owner held apart from the stage's first results.
+    held_at_start: Option<u64>,
     scouts: usize,
+    window: Window,
 }
 
 impl Stage {
@@ -51,7 +57,9 @@ impl Stage {
             passes,
             sample,
             before_sample: None,
+            held_at_start: None,
             scouts: SCOUTS,
+            window: Window::default(),
         }
     }
 
@@ -63,13 +71,17 @@ impl Stage {
     pub fn remove_task(&mut self, serial: u64, bytes: Option<u64>) -> bool {
         self.ready -= 1;
         let had_pass = !self.passes.is_empty() && self.passes.remove(&serial);
+        let was_in_window = self.window.remove(serial);
         if !self.held.is_empty() {
             self.held.remove(&serial);
         }
         if let Some(bytes) = bytes {
             (self.made, self.smallest) = (self.made + bytes, Some(self.smallest.map_or(bytes, |it| it.min(bytes))));
             let tally = self.sample.as_mut().filter(|_| had_pass).unwrap_or(&mut self.measured);
-            *tally = (tally.0 + 1, tally.1 + bytes);
+            // The window's tasks are neighbours, and would undo what the sample has shown.
+            if !was_in_window {
+                *tally = (tally.0 + 1, tally.1 + bytes);
+            }
         }
         if had_pass && self.has_been_sampled() {
             self.measured = self.sample.unwrap_or(self.measured);
@@ -114,6 +126,17 @@ impl Stage {
         self.mean_result().saturating_mul(self.ready.min(most_tasks)).min(growth.unwrap_or(u64::MAX))
     }
 
+    pub fn note_held(&mut self, held: u64) {
+        if self.made > 0 {
+            self.held_at_start.get_or_insert(held.saturating_sub(self.made));
+        }
+    }
+
+    /// Whether the owner has dropped much since the stage began. That may have been something else, so it is only a hint.
+    pub fn seems_to_be_dropped(&self, held: u64) -> bool {
+        self.held_at_start.is_some_and(|at_start| held < at_start + self.made / 2)
+    }
+
     pub fn is_larger_than(&self, bytes: u64) -> bool {
         self.made.saturating_add(self.expected_bytes()) > bytes
     }
@@ -139,11 +162,15 @@ impl Stage {
         if self.has_room_for_scout() {
             self.passes.insert(serial);
         }
-        let has_pass = self.passes.contains(&serial);
+        let has_pass = self.has_pass(serial);
         if !has_pass {
             self.held.insert(serial);
         }
         has_pass
+    }
+
+    pub fn has_pass(&self, serial: u64) -> bool {
+        self.passes.contains(&serial) || self.window.has(serial)
     }
 
     pub fn held_tasks(&self) -> usize {
@@ -155,13 +182,13 @@ impl Stage {
     }
 
     pub fn release_all(&mut self) -> BTreeSet<u64> {
-        self.sample = None;
+        (self.sample, self.window) = (None, Window::default());
         mem::take(&mut self.held)
     }
 
     /// Takes the held tasks, if the sample has been run. Any that are held later follow them with no further sample.
     pub fn refuse(&mut self) -> BTreeSet<u64> {
-        if self.has_been_sampled() { mem::take(&mut self.held) } else { BTreeSet::new() }
+        if self.has_been_sampled() && self.window.is_at_rest() { mem::take(&mut self.held) } else { BTreeSet::new() }
     }
 
     /// Releases tasks from all over the stage, unless that has been done. The estimate then rests on them and on later ones.
@@ -176,6 +203,17 @@ impl Stage {
         sample.iter().for_each(|serial| _ = self.held.remove(serial));
         (self.passes, self.sample) = (sample.iter().copied().collect(), Some((0, 0)));
         sample
+    }
+
+    /// Once the sample has been run, releases the tasks that the stage's next reader waits for, if there is room for them.
+    pub fn release_wanted(&mut self, ctx: &Context, objects: &Objects, held_bytes: u64, window: u64) -> Vec<u64> {
+        if !self.has_been_sampled() {
+            return Vec::new();
+        }
+        let sizes = Sizes { held: held_bytes, window, result: self.mean_result() };
+        let wanted = self.window.step(ctx, objects, &self.held, sizes);
+        wanted.iter().for_each(|serial| _ = self.held.remove(serial));
+        wanted
     }
 
     fn has_been_sampled(&self) -> bool {

@@ -105,7 +105,8 @@ impl Tasks {
         }
         // A task whose input was lost while it was held is queued again when that is back.
         let is_queued = |tasks: &Self, id| tasks.table.get(id).is_some_and(|task| task.state() == TaskState::Queued);
-        for id in Vec::from_iter(self.room.take_released(ctx, is_tick).into_iter().map(|it| ctx.own_record(it))) {
+        for serial in self.room.take_released(ctx, objects, is_tick) {
+            let id = ctx.own_record(serial);
             if is_queued(self, id) {
                 self.enqueue(ctx, objects, placement, id);
             }
