@@ -117,8 +117,12 @@ pub struct RoomVerdict {
 impl RoomVerdict {
     /// For how long an impasse must last before the job's waiting tasks fail.
     pub fn patience(&self, impasse: Impasse) -> Duration {
-        let may_pass = !self.is_capacity_final || self.holders.iter().any(|holder| holder.is_idle);
-        if may_pass || impasse == Impasse::IdleHolders { WAIT_FOR_IDLE_JOBS } else { WAIT_IN_DEADLOCK }
+        let may_be_given_room = match impasse {
+            Impasse::TooLarge => false,
+            Impasse::IdleHolders => true,
+            Impasse::Deadlock => self.holders.iter().any(|holder| holder.is_idle),
+        };
+        if may_be_given_room || !self.is_capacity_final { WAIT_FOR_IDLE_JOBS } else { WAIT_IN_DEADLOCK }
     }
 
     /// The error of the tasks that are refused.

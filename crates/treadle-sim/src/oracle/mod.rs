@@ -262,6 +262,7 @@ impl Oracle {
 
     pub fn active_until(&mut self, time: Time) {
         self.last_activity = self.last_activity.max(time);
+        self.room.last_work = self.room.last_work.max(time);
     }
 
     pub fn check_dead(&self, endpoint: Endpoint) {

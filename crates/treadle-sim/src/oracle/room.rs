@@ -18,6 +18,8 @@ const LONGEST_STANDSTILL: Duration =
 
 #[derive(Debug, Default)]
 pub(super) struct Room {
+    /// Like `last_activity`, but an operator who finds no node to restart ends no standstill.
+    pub last_work: Time,
     verdicts: Map<OwnerId, Vec<(Time, RoomVerdict)>>,
     /// What each job really had in the stores and on the disks, by its driver, after each change.
     stored: Vec<(Time, Map<OwnerId, u64>)>,
@@ -43,7 +45,7 @@ impl Oracle {
     pub(super) fn waits_for_room(&self, id: RecordId, period: Period) -> bool {
         let is_held = |(_, verdict): &(_, &RoomVerdict)| verdict.ruling != Ruling::Go;
         let has_not_run = self.tasks[&id].runs.iter().all(|run| !run.has_returned || run.interruption.is_some());
-        let standstill = self.now - self.last_activity.max(self.faults_end_at);
+        let standstill = self.now - self.room.last_work.max(self.faults_end_at);
         let mut verdicts = self.verdicts_since(id.owner, period.from).filter(is_held);
         let waits = has_not_run && verdicts.any(|(_, verdict)| self.is_short(id.owner, verdict, period.from));
         assert!(!waits || standstill < LONGEST_STANDSTILL, "deadlock over room: {id:?}");

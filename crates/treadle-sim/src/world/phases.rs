@@ -210,9 +210,10 @@ impl World {
             let site = self.site_of(node.into());
             if self.topology.listener(site) == Some(node) {
                 self.start_node(site);
+                self.oracle.active_until(self.now());
             }
         }
-        self.oracle.active_until(self.now());
+        self.oracle.last_activity = self.oracle.last_activity.max(self.now());
     }
 
     /// Returns the dead nodes whose deaths no node can prove.

@@ -298,15 +298,19 @@ impl RoomGate {
     }
 
     /// Returns the held tasks that must fail, with their error.
-    pub fn take_refused(&mut self, now: Time) -> Option<(Vec<u64>, Failure)> {
-        let reason = match (self.too_large, self.verdict.ruling, self.stuck_since) {
-            (Some((bytes, since)), ..) if now - since >= TOO_LARGE_AFTER => self.too_large_by(bytes),
+    pub fn take_refused(&mut self, now: Time, workload: Workload) -> Option<(Vec<u64>, Failure)> {
+        let (since, reason) = match (self.too_large, self.verdict.ruling, self.stuck_since) {
+            (Some((bytes, since)), ..) if now - since >= TOO_LARGE_AFTER => (since, self.too_large_by(bytes)),
             (_, Ruling::Stuck(impasse), Some(since)) if now - since >= self.verdict.patience(impasse) => {
-                self.verdict.refusal(impasse)
+                (since, self.verdict.refusal(impasse))
             }
             _ => return None,
         };
-        Some((self.stages.values_mut().flat_map(Stage::refuse).collect(), Failure::RoomRefused { reason }))
+        // The sample's tasks may themselves be waiting for held ones, whose refs they were given.
+        let is_overdue =
+            now - since >= if workload.placed_tasks > 0 { HUNG_JOB_IS_IDLE_AFTER } else { WAIT_FOR_IDLE_JOBS };
+        let refused = self.stages.values_mut().flat_map(|stage| stage.refuse(is_overdue)).collect();
+        Some((refused, Failure::RoomRefused { reason }))
     }
 
     fn too_large_by(&self, at_least: u64) -> String {

@@ -71,7 +71,7 @@ impl Stage {
     pub fn remove_task(&mut self, serial: u64, bytes: Option<u64>) -> bool {
         self.ready -= 1;
         let had_pass = !self.passes.is_empty() && self.passes.remove(&serial);
-        let was_in_window = self.window.remove(serial);
+        let was_in_window = self.window.on_ended(serial, bytes.unwrap_or(0));
         if !self.held.is_empty() {
             self.held.remove(&serial);
         }
@@ -186,9 +186,10 @@ impl Stage {
         mem::take(&mut self.held)
     }
 
-    /// Takes the held tasks, if the sample has been run. Any that are held later follow them with no further sample.
-    pub fn refuse(&mut self) -> BTreeSet<u64> {
-        if self.has_been_sampled() && self.window.is_at_rest() { mem::take(&mut self.held) } else { BTreeSet::new() }
+    /// Takes the held tasks, if the sample has been run or is overdue. Any that are held later follow them with no further sample.
+    pub fn refuse(&mut self, is_overdue: bool) -> BTreeSet<u64> {
+        let has_been_tried = self.has_been_sampled() && self.window.is_at_rest();
+        if has_been_tried || is_overdue { mem::take(&mut self.held) } else { BTreeSet::new() }
     }
 
     /// Releases tasks from all over the stage, unless that has been done. The estimate then rests on them and on later ones.
@@ -205,9 +206,9 @@ impl Stage {
         sample
     }
 
-    /// Once the sample has been run, releases the tasks that the stage's next reader waits for, if there is room for them.
+    /// Once the sample has been drawn, releases the tasks that the stage's next reader waits for, if there is room for them.
     pub fn release_wanted(&mut self, ctx: &Context, objects: &Objects, held_bytes: u64, window: u64) -> Vec<u64> {
-        if !self.has_been_sampled() {
+        if self.sample.is_none() {
             return Vec::new();
         }
         let sizes = Sizes { held: held_bytes, window, result: self.mean_result() };

@@ -37,9 +37,12 @@ impl Window {
         self.running.is_empty()
     }
 
-    /// Returns whether the task was one of the window's.
-    pub fn remove(&mut self, serial: u64) -> bool {
-        !self.running.is_empty() && self.running.remove(&serial)
+    /// Returns whether the task was one of the window's. One that was sent before the stage was stopped raises the floor.
+    pub fn on_ended(&mut self, serial: u64, bytes: u64) -> bool {
+        let Some((floor, _)) = &mut self.floor else { return false };
+        let was_in_window = self.running.remove(&serial);
+        *floor += if was_in_window { 0 } else { bytes };
+        was_in_window
     }
 
     /// Chooses the held tasks that are to run now. If a reader needs more at once than the window takes, it is given one.

@@ -111,7 +111,9 @@ impl Tasks {
                 self.enqueue(ctx, objects, placement, id);
             }
         }
-        let Some((refused, failure)) = is_tick.then(|| self.room.take_refused(ctx.now())).flatten() else { return };
+        let Some((refused, failure)) = is_tick.then(|| self.room.take_refused(ctx.now(), workload)).flatten() else {
+            return;
+        };
         let failure = Arc::new(failure);
         for serial in refused {
             let id = ctx.own_record(serial);
