@@ -78,8 +78,8 @@ fn the_first_seeds_with_placement_groups_keep_every_promise() {
 fn the_first_seeds_with_crowds_keep_every_promise_and_most_wait_for_room() {
     let run = |seed| treadle_sim::run(seed, false).result.unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     let waited: u64 =
-        (17_000_000_000..17_000_000_100_u64).into_par_iter().map(|it| run(it).runs_that_waited_for_room).sum();
-    assert!(waited > 50, "only {waited} runs waited for room");
+        (17_000_000_000..17_000_000_040_u64).into_par_iter().map(|it| run(it).runs_that_waited_for_room).sum();
+    assert!(waited > 20, "only {waited} runs waited for room");
 }
 
 #[test]

@@ -7,19 +7,20 @@ use treadle_core::Map;
 use treadle_core::protocol::ids::{OwnerId, RecordId};
 use treadle_core::protocol::room::{RoomVerdict, Ruling};
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::{JOB_IS_IDLE_AFTER, PROMISED_LIMIT, WAIT_FOR_IDLE_JOBS};
+use treadle_core::protocol::timing::{PROMISED_LIMIT, WAIT_FOR_IDLE_JOBS};
 
 use super::Oracle;
 use super::reachability::Period;
 
-/// The holders are found to be idle, and the job that waits for them is then refused.
-const LONGEST_STANDSTILL: Duration =
-    JOB_IS_IDLE_AFTER.saturating_add(WAIT_FOR_IDLE_JOBS).saturating_add(PROMISED_LIMIT);
+/// A job that is stuck is refused within this time.
+const LONGEST_STANDSTILL: Duration = WAIT_FOR_IDLE_JOBS.saturating_add(PROMISED_LIMIT);
 
 #[derive(Debug, Default)]
 pub(super) struct Room {
     /// Like `last_activity`, but an operator who finds no node to restart ends no standstill.
     pub last_work: Time,
+    /// When a ruling last changed. Jobs are refused one after another, and no program need notice that.
+    last_ruling: Time,
     verdicts: Map<OwnerId, Vec<(Time, RoomVerdict)>>,
     /// What each job really had in the stores and on the disks, by its driver, after each change.
     stored: Vec<(Time, Map<OwnerId, u64>)>,
@@ -28,7 +29,14 @@ pub(super) struct Room {
 impl Oracle {
     pub fn told_of_room(&mut self, owner: OwnerId, verdict: &RoomVerdict) {
         self.stats.runs_that_waited_for_room |= u64::from(verdict.ruling != Ruling::Go);
-        self.room.verdicts.entry(owner).or_default().push((self.now, verdict.clone()));
+        // A verdict with no capacity only tells of a crowd.
+        if verdict.capacity > 0 {
+            let verdicts = self.room.verdicts.entry(owner).or_default();
+            if verdicts.last().is_none_or(|(_, latest)| latest.ruling != verdict.ruling) {
+                self.room.last_ruling = self.now;
+            }
+            verdicts.push((self.now, verdict.clone()));
+        }
     }
 
     pub fn note_stored_bytes(&mut self, by_owner: Map<OwnerId, u64>) {
@@ -45,7 +53,7 @@ impl Oracle {
     pub(super) fn waits_for_room(&self, id: RecordId, period: Period) -> bool {
         let is_held = |(_, verdict): &(_, &RoomVerdict)| verdict.ruling != Ruling::Go;
         let has_not_run = self.tasks[&id].runs.iter().all(|run| !run.has_returned || run.interruption.is_some());
-        let standstill = self.now - self.room.last_work.max(self.faults_end_at);
+        let standstill = self.now - self.room.last_work.max(self.room.last_ruling).max(self.faults_end_at);
         let mut verdicts = self.verdicts_since(id.owner, period.from).filter(is_held);
         let waits = has_not_run && verdicts.any(|(_, verdict)| self.is_short(id.owner, verdict, period.from));
         assert!(!waits || standstill < LONGEST_STANDSTILL, "deadlock over room: {id:?}");

@@ -5,7 +5,7 @@
 use treadle_core::Map;
 use treadle_core::node::Extent;
 use treadle_core::protocol::frame::{Frame, Packet};
-use treadle_core::protocol::ids::{AttemptId, Endpoint, RecordId};
+use treadle_core::protocol::ids::{AttemptId, Endpoint, NodeId, RecordId};
 use treadle_core::protocol::message::{Inheritance, OwnerToOwner};
 use treadle_core::protocol::message::{Message, NodeToOwner, OwnerToNode};
 use treadle_core::protocol::outcome::Outcome;
@@ -87,9 +87,12 @@ pub(super) fn asks_for_room(frame: &Frame) -> bool {
     messages.iter().any(|message| matches!(message, Message::NodeToOwner(NodeToOwner::DiskFull { .. })))
 }
 
-/// Lists what a node rules in this frame on a process's claim to room.
-pub(super) fn room_verdicts(frame: &Frame) -> impl Iterator<Item = &RoomVerdict> {
-    let messages = if let Frame::Packet(packet) = frame { packet.messages.as_ref() } else { None };
+/// Lists what this node rules in the frame on a process's claim to room.
+pub(super) fn room_verdicts(frame: &Frame, node: NodeId) -> impl Iterator<Item = &RoomVerdict> {
+    let messages = match frame {
+        Frame::Packet(packet) if packet.from == node.into() => packet.messages.as_ref(),
+        _ => None,
+    };
     messages.into_iter().flat_map(|it| it.iter()).filter_map(|message| match message {
         Message::NodeToOwner(NodeToOwner::RoomVerdict(verdict)) => Some(&**verdict),
         _ => None,

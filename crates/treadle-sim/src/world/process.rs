@@ -145,7 +145,7 @@ impl World {
         for frame in inbox.drain(..batch) {
             self.trace.note(now, format_args!("{id:?} <- {frame:?}"));
             let before: Option<BTreeSet<_>> = asks_for_room(&frame).then(|| owner.tasks_in_lineage().collect());
-            room_verdicts(&frame).for_each(|verdict| self.oracle.told_of_room(id, verdict));
+            room_verdicts(&frame, owner.node().id).for_each(|verdict| self.oracle.told_of_room(id, verdict));
             owner.handle(local, frame);
             if let Some(before) = before {
                 self.oracle.dropped_for_room(before.difference(&owner.tasks_in_lineage().collect()).copied());

@@ -154,6 +154,12 @@ fn must_wait(ctx: &Context, stage: &Stage, is_closed: bool) -> bool {
 impl RoomGate {
     /// Returns the templates of the stages that have just been stopped.
     pub fn on_verdict(&mut self, ctx: &Context, verdict: RoomVerdict) -> Vec<Arc<Template>> {
+        // A verdict may cross the withdrawal of its claim, and word of a crowd may cross a claim. Neither is a ruling.
+        let verdict = match self.reported {
+            None => RoomVerdict { is_crowded: verdict.is_crowded && ctx.is_driver(), ..RoomVerdict::default() },
+            Some(_) if verdict.capacity == 0 => RoomVerdict { is_crowded: verdict.is_crowded, ..self.verdict.clone() },
+            Some(_) => verdict,
+        };
         let was_closed = self.is_closed();
         self.opened_at = if was_closed { ctx.now() } else { self.opened_at };
         let is_stuck = matches!(verdict.ruling, Ruling::Stuck(_));
@@ -371,6 +377,7 @@ impl RoomGate {
     pub fn check_invariants(&self, ctx: &Context, counted_tasks: usize) {
         let ready: u64 = self.stages.values().map(Stage::ready_tasks).sum();
         assert_eq!(ready, counted_tasks as u64, "the stages' ready tasks are miscounted");
+        assert!(self.reported.is_some() || self.verdict.ruling == Ruling::Go, "{:?} waits with no claim", ctx.id());
         let is_restricted = self.is_closed() || self.verdict.is_crowded;
         for stage in self.stages.values().filter(|stage| stage.held_tasks() > 0 && !self.has_news) {
             assert!(is_restricted, "tasks of {} are held for no reason in {:?}", stage.template.name, ctx.id());
