@@ -70,8 +70,37 @@ In the simulator, 261 nights of six to nine growing jobs ended with none failed 
 - A job that needs over a third of the room may still meet a deadlock, and fail as the newest.
 - Puts, generators and actors' results count only once they are stored.
 
-An independent trial left two faults open. `break_standstill` lets a job that is larger than the cluster pass one that is going: beside it a job of 30% waited 45 s in two runs, and failed in one.
-Letting a job pass only if its need fits may cure that. And a stuck stage is sampled from its end, which a job that reads in order has not reached: one that takes 2 s without admission was still waiting after 70.
+## Jobs that drop their results
+
+An estimate assumes that every result is kept, and a pipeline keeps none. We first let any job that was larger than the cluster go on beside others, in case it was
+one. An independent trial showed two faults with that one cause: the rule guessed whether a job drops its results. A job that did not, filled the room and failed a neighbour.
+A smaller one that did was never let go, since its sample came from the end of the stage, which a reader in order had not reached.
+
+**Beside other jobs, a job goes on freely only if all of its need fits. Otherwise it goes on as fast as it drops its results** (`owner/room/window.rs`).
+Once it has dropped most of what it has made, its estimate falls, and it is admitted like any other.
+
+| How a waiting job could show that it drops its results | Why it lost (on paper) |
+|---|---|
+| Draw the sample from the start | A stage whose first results are its largest is refused. |
+| Add the earliest task to the sample | One result in nine is dropped, which looks like none. |
+| Run the earliest tasks, up to a fixed part of the room | Every job that waits takes that part, although most keep their results. A reader from the end is not served. |
+| **Run the tasks that one reader waits for, if they fit in room that nobody else could use, and else one** | A job that needs all its results gains one task. |
+
+| Two nodes with 200 MiB, one run each | Before | After |
+|---|---|---|
+| 60 results read in order, beside a service of 50% | still waiting after 70 s | 3.8 s (2 s with no admission) |
+| The same beside an idle 50% | was to fail after 3 minutes | 4.3 s |
+| A job of 30%, beside one of 300% | waited 45 s, and failed in one run of three | 10.2 s, of which it sleeps 9 |
+| A job of 300%, beside a service of 5% | filled the room, and still waited after 85 s | refused after 22 s |
+
+## What random seeds found
+
+The seeds from 17,000,000,000 have two to four jobs on nodes that declare 0.2 to 2.2 MiB, under the ordinary faults. In 219 of the first 300, a job is told to wait.
+`oracle/room.rs` accepts a wait or a refusal only if the job's stated need and what other jobs have really stored exceed half of the room, and no standstill of over 210 s.
+The simulated disks have no real limit, so only the lockstep nights show that nothing overflows. The first search found two ways to wait for ever:
+
+- A task of the sample had been given a ref to a held task of its own stage, and waited for it. The refusal waited for the sample (8 seeds of 300). It now does so for a stated time.
+- A verdict crossed the withdrawal of its claim. The owner then held its tasks, with no claim for its node to rule on (1 seed).
 
 ## Wrong guesses
 
@@ -82,12 +111,15 @@ Letting a job pass only if its need fits may cure that. And a stuck stage is sam
   that step, and a job that waits runs a sample, after which its growth counts and not its results.
 - We held a new shuffle to two tasks until its first result, while other jobs waited. Four tasks that waited for each other never ended. The number now grows with time.
 - An admitted job kept its promise although it stored nothing, since a waiting job's actors held the GPUs that it needed. Unused room now lapses after a minute.
-- We told the seeded simulator's nodes that their unlimited disks had 16 MiB. One seed's job held more, and another job rightly waited for it.
+- The seeded simulator's nodes declare disks of 16 MiB. In one seed a job rightly waited, which the oracle did not know of, and we raised that to 256 MiB. Hardly any seed then reached admission. It is 16 MiB again.
+- A window first counted the tasks that were already on their way as its own growth, and a job that read from the end stopped for good.
+- The new oracle first timed a standstill from the last step of any program. Jobs are refused one after another, which no program need notice, so it now counts from the last new ruling too.
 
 ## Measuring it again
 
 ```sh
 python bench/overfull.py
 python bench/overfull.py --chains --lose 1
+target/checked/treadle-sim search 300 --from 17000000000
 cargo test --profile checked -p treadle-sim overfull -- --include-ignored
 ```
