@@ -282,7 +282,7 @@ impl RoomGate {
             }
             if !((is_closed || is_crowded) && must_wait(ctx, stage, is_closed)) || stage.has_room_for_scout() {
                 released.extend(stage.release_all());
-            } else if is_tick && (is_due || stage.seems_to_be_dropped(held)) {
+            } else if is_tick && (is_due || stage.is_worth_trying(held)) {
                 released.extend(stage.release_sample(held, sample_bytes));
                 if self.too_large.is_none() {
                     released.extend(stage.release_wanted(ctx, objects, held, window));
@@ -298,8 +298,9 @@ impl RoomGate {
 
     /// Whether the estimate must be put to the test: the job is about to be refused, has waited for long, or is likely to.
     fn is_trial_due(&self, now: Time) -> bool {
-        let is_large = self.verdict.need > self.verdict.capacity / 2;
-        let after = if is_large { MENTION_WAIT_AFTER } else { MENTION_WAIT_EVERY };
+        // A window is given only while the jobs ahead store nothing, and they may be services.
+        let may_be_long = self.verdict.need > self.verdict.capacity / 2 || self.verdict.window > 0;
+        let after = if may_be_long { MENTION_WAIT_AFTER } else { MENTION_WAIT_EVERY };
         self.is_at_impasse() || self.wait.is_some_and(|(since, _)| now - since >= after)
     }
 

@@ -132,9 +132,9 @@ impl Stage {
         }
     }
 
-    /// Whether the owner has dropped much since the stage began. That may have been something else, so it is only a hint.
-    pub fn seems_to_be_dropped(&self, held: u64) -> bool {
-        self.held_at_start.is_some_and(|at_start| held < at_start + self.made / 2)
+    /// Whether a trial has begun before, or the owner has dropped much since the stage began, which may have been its results.
+    pub fn is_worth_trying(&self, held: u64) -> bool {
+        self.before_sample.is_some() || self.held_at_start.is_some_and(|at_start| held < at_start + self.made / 2)
     }
 
     pub fn is_larger_than(&self, bytes: u64) -> bool {
