@@ -32,7 +32,6 @@
 //!
 //! Drawing one more random number, or one fewer, changes the rest of the run for every seed that reaches that draw.
 
-#![forbid(unsafe_code)]
 
 mod event_queue;
 mod job_starts;

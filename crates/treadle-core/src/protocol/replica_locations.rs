@@ -143,6 +143,23 @@ impl ReplicaLocations {
         self.moved.iter().map(|(stripe, holders)| (self.striping.indices_of(*stripe, self.pieces).start, holders))
     }
 
+    /// Lists the `holdings` that have no holder which passes the test. It tries each sink only if the maker fails.
+    pub fn holdings_held_by_none(&self, test: impl Fn(NodeId) -> bool) -> Vec<(Range<u32>, Holders)> {
+        let (is_maker_good, mut stripes, mut next) = (test(self.home), Vec::new(), 0);
+        let is_bad_as_planned = |stripe: &u32| !self.sink(*stripe).is_some_and(&test);
+        for (stripe, holders) in &self.moved {
+            if !is_maker_good {
+                stripes.extend((next..*stripe).filter(is_bad_as_planned));
+            }
+            stripes.extend((!holders.iter().copied().any(&test)).then_some(*stripe));
+            next = stripe + 1;
+        }
+        if !is_maker_good {
+            stripes.extend((next..self.stripes()).filter(is_bad_as_planned));
+        }
+        stripes.into_iter().map(|stripe| self.holding(stripe)).collect()
+    }
+
     /// Lists the nodes that hold anything without being a sink. A node may be listed more than once, and so may a sink.
     pub fn other_holders(&self) -> impl Iterator<Item = NodeId> {
         self.moved.iter().flat_map(|(_, holders)| holders).copied().chain([self.home])

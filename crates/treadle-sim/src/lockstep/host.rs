@@ -17,6 +17,18 @@ use treadle_core::protocol::wire;
 use super::shuffle;
 use super::traffic::Traffic;
 
+pub static DRIVER_NS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+pub static REPORTS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+unsafe extern "C" { fn clock_gettime(id: i32, at: *mut [i64; 2]) -> i32; }
+fn cpu() -> u64 { let mut at = [0; 2]; unsafe { clock_gettime(3, &mut at) }; (at[0] * 1_000_000_000 + at[1]) as u64 }
+#[inline(never)]
+fn timed<T>(is_driver: bool, work: impl FnOnce() -> T) -> T {
+    if !is_driver { return work() }
+    let from = cpu();
+    let result = work();
+    DRIVER_NS.fetch_add(cpu() - from, std::sync::atomic::Ordering::Relaxed);
+    result
+}
 const TASK_TAKES: Duration = Duration::from_millis(10);
 
 pub struct Host {
@@ -142,7 +154,10 @@ impl Host {
                 self.outbox.push((to, frame));
             }
             Effect::Send { link: Endpoint::Owner(to), frame } => {
-                self.processes.get_mut(&to).expect("no process ends here").owner.handle(now, frame);
+                if let Frame::Packet(packet) = &frame { for it in packet.messages.iter().flat_map(|it| it.iter()) {
+                    if let treadle_core::protocol::message::Message::NodeToOwner(treadle_core::protocol::message::NodeToOwner::ReplicaReport { replicas, .. }) = it { REPORTS.fetch_add(replicas.len() as u64, std::sync::atomic::Ordering::Relaxed); }
+                } }
+                timed(to.is_driver(), || self.processes.get_mut(&to).expect("no process ends here").owner.handle(now, frame));
             }
             Effect::StartWorker { worker: id, .. } => self.attach(Owner::worker(id, self.member.clone(), 0, now)),
             Effect::Watch(members) => self.watched = members.iter().map(|member| member.id).collect(),
@@ -181,7 +196,7 @@ impl Process {
             self.owner.finish(now, task.task, perform(&task), takes(&task));
         }
         let mut effects = Vec::new();
-        while self.owner.poll(now, &mut effects).is_some_and(|again| again <= now) {}
+        timed(self.owner.id().is_driver(), || while self.owner.poll(now, &mut effects).is_some_and(|again| again <= now) {});
         effects
             .into_iter()
             .filter_map(|effect| if let owner::Effect::Send(frame) = effect { Some(frame) } else { None })

@@ -27,6 +27,7 @@ pub enum Night {
     Mixed,
     Quarter,
     Heavy,
+    Largest,
 }
 
 /// A tenth of the machines vanish at once with all that they hold, and are replaced this much later.
@@ -41,6 +42,7 @@ impl Night {
             Self::Equal => (vec![(2000, 2048); nodes / 10], 400),
             Self::Mixed => ([2000, 1400, 1000, 700, 400].map(|size| (size, 2048)).repeat(nodes / 25), 12_000),
             Self::Quarter => (uneven(5000, 2, 8).concat(), 400),
+            Self::Largest => (vec![(std::env::var("SIZE").unwrap().parse().unwrap(), 10_240)], 1),
             Self::Heavy => (uneven(10_000, 8, 31).concat(), 400),
         };
         // One script in five is up to two seconds late.
@@ -78,6 +80,11 @@ pub fn night(
     wave_at: Option<Duration>,
     slow: &[(Duration, f64)],
 ) -> NightReport {
+    if let Ok(form) = std::env::var("FORM") {
+        let job = |size, bytes| NightJob::new(size, bytes, Duration::ZERO, &mut fastrand::Rng::with_seed(0));
+        let (n, b) = if form == "1" { (400, 256 << 10) } else { (1000, 40 << 10) };
+        return run(&[job(n, 2 * b), job(n, b), job(400, 16 << 10), job(400, 16 << 10)], &[8.0; 16], None, &[]);
+    }
     let mut rng = fastrand::Rng::with_seed(seed);
     // The standard deviation is a sixth, so the fastest machine of a hundred has twice the speed of the slowest.
     let speed = |_| 0.5 + (rng.f64() + rng.f64() + rng.f64()) / 3.0;
@@ -137,6 +144,7 @@ pub(super) fn run_and_keep(
             jobs.get(nth).is_some_and(|job| elapsed >= job.starts_after && drivers[nth].is_submitting(job))
         };
         if elapsed.as_millis().is_multiple_of(BUSY_SAMPLE.as_millis()) {
+            eprintln!("{elapsed:?} driver cpu {:.2} reports {} busy {:.0} ended {}", super::host::DRIVER_NS.load(std::sync::atomic::Ordering::Relaxed) as f64 / 1e9, super::host::REPORTS.load(std::sync::atomic::Ordering::Relaxed), (machines.iter().map(|machine| machine.busy_s).sum::<f64>() - busy_so_far.last().unwrap_or(&0.0)) / 5.0, drivers[0].reducers_ended);
             busy_so_far.push(machines.iter().map(|machine| machine.busy_s).sum::<f64>());
         }
         let for_drivers = cluster.step_with_costs(&mut machines, jobs, is_submitting);
@@ -151,6 +159,7 @@ pub(super) fn run_and_keep(
     let reports = Vec::from_iter(cluster.hosts.iter().map(|host| host.node.report()));
     let data: u64 = jobs.iter().map(|job| u64::from(job.size).pow(2) * job.mean_bytes).sum();
     let sent: u64 = reports.iter().map(|it| it.counters.bytes_pushed + it.counters.bytes_fetched).sum();
+    eprintln!("pushed {:?} fetched {:?}", Vec::from_iter(reports.iter().map(|it| it.counters.bytes_pushed >> 27)), Vec::from_iter(reports.iter().map(|it| it.counters.bytes_fetched >> 27)));
     let stored = || reports.iter().map(|report| report.memory_bytes as f64);
     let report = NightReport {
         last_end_s: ends.iter().max().map_or(0.0, Duration::as_secs_f64),

@@ -65,7 +65,7 @@ impl NightJob {
 pub struct NightDriver {
     maps: Vec<RecordId>,
     reducers: Vec<RecordId>,
-    reducers_ended: usize,
+    pub reducers_ended: usize,
     unspent: f64,
 }
 

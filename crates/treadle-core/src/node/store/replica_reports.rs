@@ -69,6 +69,8 @@ impl ReplicaReporter {
             *self.counts.entry(creator).or_default() += 1;
             let on_all_nodes = self.last_counts.get(&creator).unwrap_or(&0) * nodes as u64;
             let turns = on_all_nodes.div_ceil(ctx.scale().of(REPORTS_PER_ROUND)).next_power_of_two();
+            static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OLD").is_ok());
+            let turns = if *OLD { 1 } else { turns };
             let age = (ctx.now() - part.stored_at).as_secs() / round_length.as_secs();
             let period = age.div_ceil(4).next_power_of_two().max(turns);
             if age > 0 && (is_leaving || (self.round + serial % turns).is_multiple_of(period)) {

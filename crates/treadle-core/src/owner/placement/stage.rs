@@ -286,8 +286,10 @@ impl Stage {
 impl Stage {
     /// Makes the first map, if it is time to. Returns whether it did.
     pub fn plan_if_due(&mut self, ctx: &mut Context, set: &NodeSet) -> bool {
-        let has_seen_enough = |first: Time| {
-            self.sizes.results() >= SHAPES_TO_PLAN_BY.min(self.sent) || ctx.now() - first >= WAIT_FOR_MORE_SHAPES
+        let has_seen_enough = |first: Time| match set {
+            // The home follows from the sizes of this stage and of those that began with it, which gossip has yet to bring.
+            NodeSet::Only { .. } if self.is_large(ctx) => ctx.now() - first >= ARRIVALS_SETTLE_IN,
+            _ => self.sizes.results() >= SHAPES_TO_PLAN_BY.min(self.sent) || ctx.now() - first >= WAIT_FOR_MORE_SHAPES,
         };
         // The first of several jobs that start together must not have every node of a large cluster dial every other.
         let is_share_known = match set {
@@ -449,6 +451,11 @@ impl Stage {
     fn set_plan(&mut self, ctx: &mut Context, plan: StagePlan) {
         if plan == self.plan {
             return;
+        }
+        if let (StagePlan::Direct(new), true) = (&plan, std::env::var("FORM").is_ok()) {
+            let at = |s: &Striping, i| s.node_of(s.stripe_of(i));
+            let moved = if let StagePlan::Direct(old) = &self.plan { (0..self.pieces).filter(|&i| at(old, i) != at(new, i)).count() } else { 0 };
+            eprintln!("PLAN {:?} job {:?} MB fin {} sent {} sinks {} absent {} stripes {} moved {moved}", ctx.now(), self.sizes.mean_result_bytes().unwrap_or(0) >> 20, self.finished, self.sent, self.sinks.len(), self.absent.len(), new.stripes().len());
         }
         let is_urgent = [&plan, &self.plan].iter().any(|it| matches!(it, StagePlan::None | StagePlan::Pending));
         for (&node, knows_plan) in &mut self.makers {

@@ -5,7 +5,7 @@ use super::Recovery;
 use crate::owner::objects::{Objects, Readability};
 use crate::owner::placement::Placement;
 use crate::owner::samples::{sample_node, sample_submission, sample_template, stored_on, stored_result};
-use crate::owner::session::{Context, HealthChanges};
+use crate::owner::session::{Context, HealthChanges, Reach};
 use crate::owner::tasks::Tasks;
 use crate::protocol::failure::Loss;
 use crate::protocol::ids::{Attempt, AttemptId, RecordId};
@@ -47,7 +47,7 @@ impl SavedResult {
 
     fn set_health(&mut self, nodes: &[u32], health: Health) {
         self.ctx.set_health(&nodes.iter().map(|&number| sample_node(number).into()).collect::<Vec<_>>(), health);
-        self.recovery.on_health_changed(&mut self.objects, HealthChanges::NODES);
+        self.recovery.on_health_changed(&mut self.objects, HealthChanges::of_nodes(Reach::Less));
     }
 
     /// Returns the loss that a waiter is told of after this much time.
@@ -159,4 +159,51 @@ fn a_trimmed_piece_is_computed_again_only_when_a_read_asks_for_it() {
     let SavedResult { ctx, objects, placement, tasks, recovery, .. } = &mut saved;
     recovery.on_locate(ctx, objects, placement, tasks, ctx.id(), freed);
     assert!(saved.tasks.is_unfinished(saved.id));
+}
+
+/// What one scan of a wide stage costs: while calm, with a suspect, after a wave, and after its repairs.
+#[test]
+#[ignore = "a measurement"]
+fn measure_scans() {
+    use crate::owner::objects::RecordState;
+    use crate::protocol::striping::Striping;
+    let mut ctx = Context::sample_driver();
+    (5..=400).for_each(|it| ctx.set_member(it, MemberStatus::Alive));
+    let (mut objects, mut placement, mut tasks) = (Objects::new(ctx.id()), Placement::default(), Tasks::new(ctx.id()));
+    let striping = Striping::of_stage((0..10_000).map(|index| sample_node(2 + index / 20 % 219)));
+    let ids = Vec::from_iter((1..=10_000).map(|serial| ctx.own_record(serial)));
+    for &id in &ids {
+        objects.create(id, 10_000);
+        let home = sample_node(2 + id.serial as u32 % 219);
+        let mut it = ReplicaLocations { pieces: 10_000, home, striping: striping.clone(), ..ReplicaLocations::clone(&stored_on(0, [2, 3])) };
+        (0..3).for_each(|nth| it.set_holders((id.serial as u32 * 37 + nth * 3000) % 10_000, [home, sample_node(300)].into()));
+        objects.resolve(&mut ctx, id, RecordState::Stored(it.into()));
+    }
+    let mut recovery = Recovery::default();
+    let cpu = || std::fs::read_to_string("/proc/thread-self/schedstat").unwrap().split(' ').next().unwrap().parse::<f64>().unwrap() / 1e6;
+    let mut scan = |name: &str, ctx: &mut Context, objects: &mut Objects| {
+        let from = cpu();
+        for _ in 0..10 {
+            recovery.scan = super::RecordScan::over(objects.len());
+            while recovery.has_records_to_examine(objects) {
+                recovery.examine_one(ctx, objects, &mut placement, &mut tasks);
+            }
+        }
+        eprintln!("{name}: {:.1} ms a scan, {} unavailable", (cpu() - from) / 10.0, objects.unavailable().ids().count());
+    };
+    scan("calm", &mut ctx, &mut objects);
+    ctx.set_health(&[sample_node(7).into()], Health::Suspect);
+    scan("one suspect", &mut ctx, &mut objects);
+    let lost = Vec::from_iter((0..22).map(|it| sample_node(5 + it * 10)));
+    ctx.set_health(&Vec::from_iter(lost.iter().map(|&it| it.into())), Health::GivenUp);
+    scan("wave", &mut ctx, &mut objects);
+    for &id in &ids {
+        for (pieces, mut holders) in Vec::from_iter(objects[id].locations().unwrap().holdings()) {
+            if holders.iter().filter(|it| lost.contains(it)).count() == 1 {
+                holders.push(sample_node(301));
+                objects.set_holders(id, pieces.start, holders);
+            }
+        }
+    }
+    scan("repaired", &mut ctx, &mut objects);
 }
