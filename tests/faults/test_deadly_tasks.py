@@ -113,3 +113,17 @@ def test_retries_that_take_several_machines_at_one_moment_destroy_no_saved_objec
         eventually(lambda: len(list(fleet.folder.glob("retry-*"))) == len(refs))
         fleet.kill(*makers)
         assert [zlib.crc32(value) for value in treadle.get(saved, timeout=60)] == digests
+
+
+def test_a_silent_nodes_idempotent_tasks_all_start_again_before_it_is_given_up_on(gate):
+    with connected_fleet(3, cpus=1) as fleet:
+        [silent] = fleet.start(cpus=3)
+        eventually(lambda: len(treadle.nodes()) == 4)
+        there = NodeAffinitySchedulingStrategy(silent.node_id, soft=True)
+        task = treadle.remote(idempotent=True, scheduling_strategy=there)(lambda: gate.hold())
+        _running = [task.remote() for _ in range(3)]
+        gate.wait_for(3)
+        began = time.monotonic()
+        silent.freeze()
+        gate.wait_for(6)
+        assert time.monotonic() - began < 10  # No other task is repeated for a pause of this length.

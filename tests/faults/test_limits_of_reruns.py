@@ -142,9 +142,10 @@ def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(log, l
             try:
                 links = get_eventually(result)[0]
             except ObjectLostError as error:
-                if lost == 2 and error.is_final:
-                    return
-                raise
+                first, *reruns = log.lines()
+                assert lost == 2 and error.is_final
+                assert first not in reruns, "a rerun that has the same bytes must be accepted"
+                return
             assert len(links) == 3000
             # A rerun can have the same bytes by chance.
             assert log.lines()[-1] == log.lines()[0], "a rerun that has other bytes must not be accepted"

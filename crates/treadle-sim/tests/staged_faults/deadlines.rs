@@ -284,3 +284,8 @@ pub fn assert_a_get_beside_a_slow_task_is_told_of_damage(bytes: usize) {
     let answer = cluster.owner(driver).take_answer(operation);
     assert!(matches!(answer, Some(Answer::Failed(..))), "no answer");
 }
+
+#[test]
+fn a_call_is_answered_in_time_although_its_actor_is_cut_off_as_soon_as_it_has_restarted() {
+    crate::known_issues::cut_off_a_restarted_actor(seconds(0));
+}

@@ -1,5 +1,7 @@
-//! One sequence for each kind of failure that the seeds still find. The README lists them. Each test
+//! One sequence for each kind of failure that the seeds still find. `docs/known-issues.md` lists them. Each test
 //! is expected to fail, and moves to another file when its bug is fixed.
+
+use std::time::Duration;
 
 use treadle_core::node::{Event, MemorySample};
 use treadle_core::owner::{Answer, Ending, Status, Step, Waited};
@@ -107,6 +109,10 @@ fn a_wait_is_told_in_time_although_small_packets_reach_its_objects_only_holder_b
 #[test]
 #[should_panic(expected = "no answer")]
 fn a_call_is_answered_in_time_although_its_actor_is_restarted_on_a_node_that_is_then_cut_off() {
+    cut_off_a_restarted_actor(seconds(2));
+}
+
+pub fn cut_off_a_restarted_actor(after: Duration) {
     let mut cluster = Cluster::start(3);
     let driver = cluster.driver;
     // These keep the actor off the driver's node.
@@ -118,7 +124,7 @@ fn a_call_is_answered_in_time_although_its_actor_is_restarted_on_a_node_that_is_
     let fault_at = cluster.now;
     cluster.kill_node(first.home);
     assert_eq!(cluster.start_attempt(actor).home, cluster.node_id(2));
-    cluster.run_for(seconds(2));
+    cluster.run_for(after);
     cluster.cut_off(2);
     cluster.run_for(PROMISED_LIMIT - (cluster.now - fault_at));
     assert!(cluster.owner(driver).take_answer(get).is_some(), "no answer");
