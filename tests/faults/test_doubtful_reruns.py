@@ -171,6 +171,17 @@ def test_a_result_that_holds_a_ref_which_its_task_made(fleet, is_put):
     assert get_after_restart(fleet, result)[0] == bytes(SIZE)
 
 
+@pytest.mark.parametrize("keeps_ref", [False, True])
+def test_a_result_whose_subtasks_result_holds_a_ref_which_that_made(fleet, keeps_ref):
+    def make():
+        pair = treadle.get(treadle.remote(num_cpus=0)(lambda: (1, treadle.put(1))).remote())
+        return bytes(SIZE), pair[keeps_ref]
+
+    result = saved(at_work(make).remote())
+    assert fleet.total("store_memory_bytes") >= 2 * SIZE
+    assert get_after_restart(fleet, result)[0] == bytes(SIZE)
+
+
 def test_a_result_whose_sets_are_too_deep_to_be_ordered(fleet):
     class Link:
         def __init__(self, *rest):

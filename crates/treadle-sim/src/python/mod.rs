@@ -177,11 +177,8 @@ impl Interpreter {
     }
 
     /// Stops every thread where it is. The refs that the threads and the actor held are never released.
-    /// Returns the named actors whose first handles go with the threads.
-    pub fn halt(&mut self) -> Vec<RecordId> {
-        let named = self.threads.iter().flat_map(|thread| thread.refs.named_actors()).collect();
+    pub fn halt(&mut self) {
         *self = Self { groups: std::mem::take(&mut self.groups), ..Self::default() };
-        named
     }
 
     pub fn exit(&mut self) {

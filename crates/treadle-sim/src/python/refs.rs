@@ -44,10 +44,6 @@ impl Refs {
         self.0.remove(place.expect("the thread holds it"));
     }
 
-    pub fn named_actors(&self) -> impl Iterator<Item = RecordId> {
-        self.0.iter().filter(|variable| variable.sustains_name).map(|variable| variable.held.object().record)
-    }
-
     pub fn all(&self) -> Vec<Ref> {
         self.0.iter().map(|variable| variable.held).collect()
     }

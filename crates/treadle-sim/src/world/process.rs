@@ -251,7 +251,7 @@ impl World {
             Effect::TaskTaken { old, new } => self.oracle.transferred(old, new),
             Effect::WindDown => python.wind_down(),
             Effect::Halt => {
-                python.halt().into_iter().for_each(|actor| self.oracle.named_handle_dropped(actor));
+                python.halt();
                 self.oracle.stopped_work(id.into());
             }
             Effect::Exit => python.exit(),
