@@ -113,10 +113,6 @@ pub struct Vacancy {
 }
 
 impl Vacancy {
-    pub fn of_idle_node(resources: &Resources) -> Self {
-        Self { free: resources.clone(), without_lasting_actors: resources.clone(), ..Self::default() }
-    }
-
     /// What a group may wait for: all that is not expected to stay taken. As for a large task, that is expected of whatever
     /// has been held for half as long as the group has waited. So nothing idles for a group for longer than that had waited.
     pub fn expected(&self, seniority: Seniority, waited: Duration) -> Resources {
