@@ -266,6 +266,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [check-of-waves-and-resuming](runs/check-of-waves-and-resuming.md) | The same after zones, patience, resuming and placement groups, with a review of the checkers' new rules. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job is no slower after the fixes in `bugs`, but a shuffle of pandas frames is. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
+| [review-since-b26e5de2](runs/review-since-b26e5de2.md) | What the promises, checkers and fault tests came to accept after b26e5de2, what was undone, and why the rest stands. |
 | [tests-that-fail-by-chance](runs/tests-that-fail-by-chance.md) | Repeated runs of tests that had failed once, and two runs of the check. |
 | [simulator-searches](runs/simulator-searches.md) | The searches of the simulator, and the bugs that they found. |
 | [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |
