@@ -13,7 +13,7 @@ from support import eventually
 from support.fleets import connected_fleet
 from support.processes import freeze, is_gone
 from support.tasks import Keeper
-from treadle.exceptions import ActorUnreachableError, AmbiguousPutError
+from treadle.exceptions import ActorDiedError, ActorUnreachableError, AmbiguousPutError
 from treadle.util.queue import Queue, _tickets
 
 pytestmark = pytest.mark.treadle_only("Ray's queue loses and doubles these items")
@@ -189,3 +189,11 @@ def test_others_are_served_before_a_reader_that_is_paused_in_a_get_is_given_up_o
     assert treadle.get(other.call.remote(lambda _: (queue.get(**options), queue.size())), timeout=60) == ("second", 0)
     gate.open()
     assert treadle.get(item, timeout=60) == "first"
+
+
+def test_a_queue_that_was_shut_down_says_so_in_the_process_that_shut_it_down():
+    queue = Queue()
+    queue.shutdown()
+    for call in (queue.get, queue.qsize, queue.full, lambda: queue.put(1), lambda: queue.put_nowait_batch([1])):
+        with pytest.raises(ActorDiedError, match="shut down"):
+            call()

@@ -107,7 +107,7 @@ def in_arrow(table: Any) -> Any:
         return table.to_arrow()
     raise TypeError(
         f"A partition must be a pyarrow Table or a DataFrame of Polars, not {type(table)}. Convert it with map(), "
-        "such as .map(pyarrow.Table.from_pandas)."
+        "such as .map(lambda frame: pyarrow.Table.from_pandas(frame))."
     )
 
 

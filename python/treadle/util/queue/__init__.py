@@ -11,7 +11,7 @@ from typing import Any
 import treadle
 from treadle import _native
 from treadle._objects.timed_reads import await_by
-from treadle.exceptions import GetTimeoutError, ObjectLostError, RayActorError
+from treadle.exceptions import ActorDiedError, GetTimeoutError, ObjectLostError, RayActorError
 from treadle.util.queue._actor import QUEUE_ACTOR
 from treadle.util.queue._ledgers import Ancestry
 from treadle.util.queue._strays import beside_calls
@@ -52,6 +52,12 @@ class Queue:
         self.maxsize = maxsize
         self.actor: Any = QUEUE_ACTOR.options(**(actor_options or {})).remote(maxsize)
 
+    @property
+    def _open(self) -> Any:
+        if self.actor is None:
+            raise ActorDiedError("This queue has been shut down. Make a new one.")
+        return self.actor
+
     def __len__(self) -> int:
         return self.qsize()
 
@@ -60,7 +66,7 @@ class Queue:
 
     def qsize(self) -> int:
         def read(bystanders: Ancestry) -> Awaitable[int]:
-            return read_blocking(self.actor.qsize.remote(_native.ancestry(), bystanders), math.inf)
+            return read_blocking(self._open.qsize.remote(_native.ancestry(), bystanders), math.inf)
 
         return run_blocking(beside_calls(read))
 
@@ -68,7 +74,7 @@ class Queue:
         return not self.qsize()
 
     def full(self) -> bool:
-        return bool(treadle.get(self.actor.full.remote()))
+        return bool(treadle.get(self._open.full.remote()))
 
     def put(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         """Adds an item. Raises `Full` if there is no room within `timeout` seconds, or at once if not `block`."""
@@ -83,7 +89,7 @@ class Queue:
     def put_nowait_batch(self, items: Iterable[Any]) -> None:
         """Adds all the items in order, or else adds none and raises `Full`."""
         batch = list(items)
-        if not run_blocking(self._add(self.actor.stage_batch, batch, _Deadline(False, None), read_blocking)):
+        if not run_blocking(self._add(self._open.stage_batch, batch, _Deadline(False, None), read_blocking)):
             raise Full(f"{len(batch)} more items do not fit in the queue, which holds at most {self.maxsize}.")
 
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
@@ -134,19 +140,19 @@ class Queue:
         self.actor = None
 
     async def _put(self, item: Any, deadline: _Deadline, read: Read) -> None:
-        while not await self._add(self.actor.stage, item, deadline, read):
-            await read(self.actor.wait_for_room.remote(deadline.time_for_room()), deadline.of_patience)
+        while not await self._add(self._open.stage, item, deadline, read):
+            await read(self._open.wait_for_room.remote(deadline.time_for_room()), deadline.of_patience)
 
     async def _add(self, stage: Any, content: Any, deadline: _Deadline, read: Read) -> bool:
         while True:
-            async with PutTicket(self.actor, read) as ticket:
+            async with PutTicket(self._open, read) as ticket:
                 if not await read(stage.remote(ticket.name, _native.this_process(), content), deadline.of_patience):
                     return False
                 if await ticket.complete(deadline.of_patience):
                     return True
 
     async def _take(self, count: int, deadline: _Deadline, read: Read) -> list[Any] | None:
-        actor = self.actor
+        actor = self._open
 
         async def take(bystanders: Ancestry) -> list[Any] | None:
             async with TakeTicket(actor, read) as ticket:
