@@ -45,7 +45,8 @@ from 0.45 to 1.05 for d72fe1cf in four such trials, so that figure says little.
 
 | Option | Result |
 |---|---|
-| mimalloc for the extension's allocations up to 1 KiB (ceb74ac2, branch `steady-mimalloc`) | A flood took 4 to 12% less CPU time, which would close most of the gap. But a worker that had owned 300,000 tasks kept 137 MiB when idle, against 38, and each process reserved 1 GiB of addresses. It needs every thread's heap to be trimmed first. |
+| mimalloc for the extension's allocations up to 1 KiB (ceb74ac2, branch `steady-mimalloc`) | A flood took 4 to 12% less CPU time, which would close most of the gap. But a worker that had owned 300,000 tasks kept 137 MiB when idle, against 38, and each process reserved 1 GiB of addresses. See the next row. |
+| The same, with an idle worker's main thread trimming it (742800b4) | Such a worker still kept 73 to 82 MiB, against 29 to 40, after each of three floods. Every actor also held 0.26 MiB more. We had expected the trimming to be enough; the other threads' heaps are the likely rest. A prototype had run a sixth more tasks a second, but here three runs in turn on a busy machine showed no gain: 96,000 to 147,000 against 96,000 to 118,000. Memory settled it. |
 | Learning of a change of folder from Python's audit hook (not built) | It would miss `chdir` in C code, and a task would silently start in the wrong folder. |
 | Boxing `AttemptReport`, so that a message of 208 bytes is not copied ten times (not built) | `memmove` is 7% of a flood, so this is the next thing to try. |
 
