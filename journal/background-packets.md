@@ -91,7 +91,7 @@ A tenth of the machines vanished in one run of 5b1231aa. For the next 170 s the 
   One of them was 61% idle at the time. Single nodes gave up on as many as 778 peers. Living nodes were listed as silent 1,442 times, 355 different ones, in nearly every 10 s. Only 181 of those listings were of the 21.
 - **Inferred.** So a few stalled nodes accused healthy ones. Three listings within 4 s end *every* node's trust, whoever made them, and each node then probes all its co-holders. That would explain the packets, and it
   adds to the stalls. Each listing can also change who is absent, which starts a newcomer's catching up afresh. None of the 40 replacements finished it.
-- **Not known:** what stalled those 21 nodes.
+- **Found later:** [what stalled those 21 nodes](catching-up.md).
 
 The next steps are to find that out, to keep a node from listing others while its own neighbours do not answer, and to count a listing towards a wave only if it has not been refuted a second later.
 

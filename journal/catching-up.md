@@ -70,12 +70,12 @@ A busy node scrubs a replica from its first minute again, and not from its tenth
 Twenty-one nodes of that night dropped heartbeats. We expected work in the node's loop for every stripe at each change of health, and found none. The timelines showed 80 MiB/s arriving
 and 600 MiB of memory going, so the second guess was a hot reader that asks 350 makers at once. That was wrong too. In a later night with profiles, all five stalled nodes
 were decoding lists of replicas, and each had just become the node of the largest job's driver. That driver moved 24 times in two minutes. At each move all nodes sent their unacknowledged reports
-again, which stalled the new node, so that the driver moved on. [Bounding the reports for orphans](driver-of-a-large-stage.md) is the cure. Three smaller changes came of the search:
+again, which stalled the new node, so that the driver moved on. Bounding the reports for orphans (`node/store/replica_reports.rs`) is the cure. Three smaller changes came of the search:
 
 | Change | Why | Measured |
 |---|---|---|
 | A search for replicas that is repeated at once asks no node twice about a result whose task is kept. | One late node of 360 had all of them report 900 maps again, every 2 s. | By a unit test only. |
-| In a large cluster, the report of a repair waits up to a second for a packet, if the result can be computed again. | There was a packet to the driver for each stripe. | NIGHT |
+| In a large cluster, the report of a repair waits up to a second for a packet, if the result can be computed again. | There was a packet to the driver for each stripe. | In `night equal 100 --wave 6`, the first driver's node sent 242 packets of work a second, against 257. The builds differed in other changes too. |
 | A node's bulk fetches share a window of 128 MiB for each CPU. A fetch gives up its place after 2 s. | There was only one for each holder, so a reader could ask for gigabytes at once. | No gain has been shown. With 32 MiB, two nodes fetched at 45 MiB/s for 13 and 18 s while 40% idle, so it was widened. |
 
 ## Measuring it again
