@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Owner;
 use super::actors::{InstanceEnd, NameRequest, Question};
 use super::objects::Unread;
-use super::session::{HealthChanges, Inbound};
+use super::session::{HealthChanges, Inbound, Reach};
 use super::tasks::RerunNote;
 use super::types::{Answer, Effect};
 use crate::protocol::failure::stored_cause_in;
@@ -551,7 +551,7 @@ impl Owner {
     fn note_health_change(&mut self, endpoint: Endpoint) {
         let is_driver = |owner| self.job().is_some_and(|job| job.id.driver == owner);
         let changes = match endpoint {
-            Endpoint::Node(_) => HealthChanges::NODES,
+            Endpoint::Node(_) => HealthChanges::of_nodes(Reach::NoLess),
             Endpoint::Owner(owner) if is_driver(owner) || self.objects.borrows_from(owner) => HealthChanges::OWNERS,
             Endpoint::Owner(_) => return,
         };

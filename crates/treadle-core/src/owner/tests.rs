@@ -8,9 +8,9 @@ use super::Owner;
 use super::samples::{sample_member, sample_node, stored_on, stored_result};
 use super::session::Inbound;
 use super::types::{Answer, Effect, Status, Step};
-use crate::protocol::frame::Frame;
+use crate::protocol::frame::{Frame, PeerHealth};
 use crate::protocol::ids::{Attempt, AttemptId, JobId, NodeId, OwnerId};
-use crate::protocol::member::{MemberState, MemberStatus};
+use crate::protocol::member::{Health, MemberState, MemberStatus};
 use crate::protocol::message::{AttemptReport, Message, NodeToOwner, OwnerToNode, RequestId};
 use crate::protocol::task::Job;
 use crate::protocol::time::Time;
@@ -148,6 +148,25 @@ fn a_report_that_overtakes_its_result_is_applied_afterwards() {
     let sent = put.run_for(2);
     assert_eq!(put.holders(), [HOME, SECOND, NEW].map(sample_node));
     assert!(!sent.iter().any(|request| matches!(request, OwnerToNode::DeleteOrphans { .. })));
+}
+
+#[test]
+fn only_a_turn_for_the_worse_has_a_readable_record_examined() {
+    let mut put = LargePut::saved();
+    put.run_for(1);
+    let mut is_examined_after = |health: Option<Health>| {
+        put.set_status(&[NEW], MemberStatus::Alive, 1);
+        let (endpoint, silent_for) = (sample_node(HOME).into(), SUSPECT_AFTER);
+        let report = health.map(|health| PeerHealth { endpoint, health, may_have_left_results: false, silent_for });
+        put.owner.on_inbound(Inbound::HealthReport(report.into_iter().collect()));
+        let changes = put.owner.session.take_health_changes(&mut put.owner.ctx);
+        put.owner.on_health_changes(changes);
+        let is_examined = put.owner.recovery.has_records_to_examine(&put.owner.objects);
+        put.owner.poll(put.now, &mut Vec::new());
+        is_examined
+    };
+    let reports = [None, Some(Health::Suspect), Some(Health::GivenUp), None, Some(Health::GivenUp)];
+    assert_eq!(reports.map(&mut is_examined_after), [false, true, true, false, true]);
 }
 
 #[test]

@@ -143,6 +143,23 @@ impl ReplicaLocations {
         self.moved.iter().map(|(stripe, holders)| (self.striping.indices_of(*stripe, self.pieces).start, holders))
     }
 
+    /// Lists the `holdings` that have no holder which passes the test. It tries each sink only if the maker fails.
+    pub fn holdings_held_by_none(&self, test: impl Fn(NodeId) -> bool) -> Vec<(Range<u32>, Holders)> {
+        let (is_maker_good, mut stripes, mut next) = (test(self.home), Vec::new(), 0);
+        let is_bad_as_planned = |stripe: &u32| !self.sink(*stripe).is_some_and(&test);
+        for (stripe, holders) in &self.moved {
+            if !is_maker_good {
+                stripes.extend((next..*stripe).filter(is_bad_as_planned));
+            }
+            stripes.extend((!holders.iter().copied().any(&test)).then_some(*stripe));
+            next = stripe + 1;
+        }
+        if !is_maker_good {
+            stripes.extend((next..self.stripes()).filter(is_bad_as_planned));
+        }
+        stripes.into_iter().map(|stripe| self.holding(stripe)).collect()
+    }
+
     /// Lists the nodes that hold anything without being a sink. A node may be listed more than once, and so may a sink.
     pub fn other_holders(&self) -> impl Iterator<Item = NodeId> {
         self.moved.iter().flat_map(|(_, holders)| holders).copied().chain([self.home])
@@ -177,5 +194,37 @@ impl ReplicaLocations {
             .find(|node| has_one_zone || !node.shares_zone_with(self.home))
             .or_else(|| on_other_machines().next())
             .or_else(|| candidates().find(|&node| node != self.home))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_holdings_without_a_good_holder_are_the_same_as_if_each_were_looked_at() {
+        let nodes = [1, 2, 3, 4].map(|machine| NodeId::new(machine, 0));
+        let moves: [&[(u32, &[usize])]; 3] = [&[], &[(0, &[]), (7, &[2])], &[(2, &[1, 3]), (4, &[0, 1])]];
+        for (sinks, moves) in [&nodes[..], &[]].into_iter().flat_map(|sinks| moves.map(|it| (sinks, it))) {
+            let (attempt, striping, moved) = (Attempt(0), Striping::even(sinks, 8), Vec::new());
+            let mut locations = ReplicaLocations {
+                attempt,
+                pieces: 8,
+                bytes: 0,
+                largest_kib: 0,
+                home: nodes[0],
+                striping,
+                moved,
+                origin: None,
+            };
+            moves
+                .iter()
+                .for_each(|(index, to)| locations.set_holders(*index, to.iter().map(|&it| nodes[it]).collect()));
+            for good in 0..16 {
+                let is_good = |node| (0..4).any(|nth| good >> nth & 1 == 1 && nodes[nth] == node);
+                let expected = locations.holdings().filter(|(_, holders)| !holders.iter().copied().any(is_good));
+                assert_eq!(locations.holdings_held_by_none(is_good), Vec::from_iter(expected));
+            }
+        }
     }
 }

@@ -30,7 +30,7 @@ use self::stripes::{DamagedPieces, Stripes, UnreadableReplicas};
 use super::inheritance::InheritanceProtocol;
 use super::objects::{DeclaredLoss, Objects, Record, RecordScan, SearchResult};
 use super::placement::Placement;
-use super::session::{Context, HealthChanges};
+use super::session::{Context, HealthChanges, Reach};
 use super::tasks::Tasks;
 use crate::Set;
 use crate::protocol::failure::Loss;
@@ -44,6 +44,8 @@ use crate::protocol::timing::{BORROWED_RERUN_DEADLINE, RERUN_DEADLINE};
 pub struct Recovery {
     /// The records that have yet to be examined since someone's health last changed.
     scan: RecordScan,
+    /// The same, after a change that matters only to the records that were unavailable.
+    unavailable_to_scan: Vec<RecordId>,
     unreadable: UnreadableReplicas,
     /// The attempts whose results are being computed again while some holder cannot read them.
     being_replaced: Set<AttemptId>,
@@ -59,9 +61,13 @@ pub struct Recovery {
 
 /// These methods handle failed reads, nodes' reports of their replicas, and changes of health.
 impl Recovery {
-    /// Some node or process has become healthy, silent or dead, so every record is examined again.
+    /// Only a turn for the worse can put a readable record out of reach, and gossip decides nothing here.
     pub fn on_health_changed(&mut self, objects: &mut Objects, changes: HealthChanges) {
-        self.scan = RecordScan::over(objects.len());
+        if changes.owners || changes.reach == Reach::Less {
+            self.scan = RecordScan::over(objects.len());
+        } else if changes.reach == Reach::NoLess {
+            self.unavailable_to_scan = objects.unavailable().ids().collect();
+        }
         if changes.owners {
             objects.request_recheck();
         }
@@ -217,7 +223,7 @@ impl Recovery {
 /// The owner's schedule calls these methods, in a poll or at a tick.
 impl Recovery {
     pub fn has_records_to_examine(&self, objects: &Objects) -> bool {
-        objects.unavailable().has_records_to_examine() || self.scan.is_running()
+        objects.unavailable().has_records_to_examine() || self.scan.is_running() || !self.unavailable_to_scan.is_empty()
     }
 
     /// Examines one record that may have become unreadable or readable, if any is waiting to be examined.
@@ -228,7 +234,7 @@ impl Recovery {
         placement: &mut Placement,
         tasks: &mut Tasks,
     ) {
-        if let Some(id) = objects.next_to_examine() {
+        if let Some(id) = objects.next_to_examine().or_else(|| self.unavailable_to_scan.pop()) {
             return self.examine(ctx, objects, placement, tasks, id);
         }
         let Some(id) = objects.next_in_scan(&mut self.scan) else { return };
@@ -275,10 +281,9 @@ impl Recovery {
 
     /// If the health of the holders explains why a read missed, the pieces of the other stripes stay readable.
     fn what_a_borrower_has_lost(&self, ctx: &Context, objects: &Objects, id: RecordId) -> DeclaredLoss {
-        let stripes = self.stripes(ctx, objects, id).health_of_each();
-        let unhealthy = stripes.iter().filter(|(_, health)| *health != Health::Healthy);
-        let lost: Vec<_> = unhealthy.map(|(pieces, _)| (pieces.clone(), Loss::Unreachable)).collect();
-        if lost.is_empty() || lost.len() == stripes.len() {
+        let stripes = self.stripes(ctx, objects, id);
+        let lost: Vec<_> = stripes.unhealthy().into_iter().map(|(pieces, _)| (pieces, Loss::Unreachable)).collect();
+        if lost.is_empty() || !stripes.is_any_healthy() {
             DeclaredLoss::Whole(Loss::Unreachable)
         } else {
             DeclaredLoss::Pieces(lost)
@@ -431,9 +436,9 @@ impl Recovery {
         if !has_time || id.owner != ctx.id() || objects[id].lacks_wanted_pieces() {
             return Vec::new();
         }
-        let (healthy, sought): (Vec<_>, Vec<_>) =
-            self.stripes(ctx, objects, id).health_of_each().into_iter().partition(|it| it.1 == Health::Healthy);
-        sought.into_iter().map(|(pieces, _)| pieces).filter(|_| !healthy.is_empty()).collect()
+        let stripes = self.stripes(ctx, objects, id);
+        let sought = if stripes.is_any_healthy() { stripes.unhealthy() } else { Vec::new() };
+        sought.into_iter().map(|(pieces, _)| pieces).collect()
     }
 
     /// What the waiters of an unavailable record must be told now. `search` is `None` while the nodes are being asked.
@@ -470,11 +475,14 @@ impl Recovery {
         if record.is_freed() {
             return loss(&(0..0), Health::Dead).map(DeclaredLoss::Whole);
         }
-        let stripes = self.stripes(ctx, objects, id).health_of_each();
-        let losses = stripes.iter().filter_map(|(pieces, health)| Some((pieces.clone(), loss(pieces, *health)?)));
+        let stripes = self.stripes(ctx, objects, id);
+        let unhealthy = stripes.unhealthy();
+        let losses = unhealthy.iter().filter_map(|(pieces, health)| Some((pieces.clone(), loss(pieces, *health)?)));
         let losses: Vec<_> = losses.collect();
         let &(_, cause) = losses.first()?;
-        let is_whole = losses.len() == stripes.len() && losses.iter().all(|&(_, other)| other == cause);
+        let is_whole = losses.len() == unhealthy.len()
+            && losses.iter().all(|&(_, other)| other == cause)
+            && !stripes.is_any_healthy();
         Some(if is_whole { DeclaredLoss::Whole(cause) } else { DeclaredLoss::Pieces(losses) })
     }
 }

@@ -182,28 +182,36 @@ impl<'a> Stripes<'a> {
             return Some(Health::Dead);
         }
         let locations = self.record.locations()?;
-        let mut healths = self.wanted(locations).map(|(pieces, holders)| self.health(locations, &pieces, &holders));
-        let worst = if self.is_plainly_healthy(locations) { healths.next() } else { healths.max() };
+        let worst = self.unhealthy().into_iter().map(|(_, health)| health).max();
         // If only trimmed pieces are wanted, no holder matters, but those pieces must still be computed again.
-        worst.or(self.record.lacks_wanted_pieces().then_some(Health::Healthy))
+        let is_wanted =
+            || self.record.lacks_wanted_pieces() || self.wanted(locations, locations.holdings()).next().is_some();
+        worst.or_else(|| is_wanted().then_some(Health::Healthy))
     }
 
-    /// Every record is examined whenever any node's health changes, so the usual case must not look at each stripe.
-    fn is_plainly_healthy(&self, locations: &ReplicaLocations) -> bool {
-        let attempt_id = locations.attempt_id(self.id);
-        let is_healthy = |&node: &NodeId| self.ctx.health(node) == Health::Healthy;
-        is_healthy(&locations.home)
-            && locations.moved_holdings().all(|(_, holders)| holders.iter().any(is_healthy))
-            && !self.damaged.0.contains_key(&attempt_id)
-            && !self.unreadable.by_attempt.contains_key(&attempt_id)
-    }
-
-    /// The pieces of each stripe, with the health of the stripe's best replica.
-    pub fn health_of_each(&self) -> Vec<(Range<u32>, Health)> {
+    /// The pieces of each stripe that has no healthy replica, with the health of its best one.
+    pub fn unhealthy(&self) -> Vec<(Range<u32>, Health)> {
         let Some(locations) = self.record.locations() else { return Vec::new() };
-        self.wanted(locations)
+        self.doubtful(locations)
             .map(|(pieces, holders)| (pieces.clone(), self.health(locations, &pieces, &holders)))
+            .filter(|(_, health)| *health != Health::Healthy)
             .collect()
+    }
+
+    pub fn is_any_healthy(&self) -> bool {
+        self.record.locations().is_some_and(|locations| {
+            self.wanted(locations, locations.holdings())
+                .any(|(pieces, holders)| self.health(locations, &pieces, &holders) == Health::Healthy)
+        })
+    }
+
+    /// Lists the wanted stripes that may have no healthy replica. Even after a wave, they are a few of a record's hundreds.
+    fn doubtful(&self, locations: &ReplicaLocations) -> impl Iterator<Item = (Range<u32>, Holders)> {
+        let attempt_id = locations.attempt_id(self.id);
+        let is_sound =
+            !self.damaged.0.contains_key(&attempt_id) && !self.unreadable.by_attempt.contains_key(&attempt_id);
+        let holdings = locations.holdings_held_by_none(|node| is_sound && self.ctx.health(node) == Health::Healthy);
+        self.wanted(locations, holdings.into_iter())
     }
 
     /// Whether some stripe has a replica on one of these nodes, and none on any other node that may be alive.
@@ -212,7 +220,7 @@ impl<'a> Stripes<'a> {
         let is_gone = |node: NodeId| {
             self.ctx.is_dead(node) || self.ctx.cluster().status(node).is_some_and(|it| it >= MemberStatus::Expired)
         };
-        self.wanted(locations).any(|(_, holders)| {
+        self.wanted(locations, locations.holdings()).any(|(_, holders)| {
             holders.iter().any(|node| nodes.contains(node))
                 && holders.iter().all(|&node| nodes.contains(&node) || is_gone(node))
         })
@@ -230,18 +238,21 @@ impl<'a> Stripes<'a> {
             let last_good = holders.into_iter().map(of_replica).max()?;
             Some(if now - last_good < LOSS_DEADLINE { last_good } else { now.earlier_by(LOSS_DEADLINE / 2) })
         };
-        self.wanted(locations).filter_map(of_stripe).min().unwrap_or(now)
+        self.doubtful(locations).filter_map(of_stripe).min().unwrap_or(now)
     }
 
-    /// Lists the pieces of each stripe that is wanted, with their holders.
-    fn wanted(&self, locations: &ReplicaLocations) -> impl Iterator<Item = (Range<u32>, Holders)> {
+    /// Lists the pieces of each of these stripes that is wanted, with their holders.
+    fn wanted(
+        &self,
+        locations: &ReplicaLocations,
+        holdings: impl Iterator<Item = (Range<u32>, Holders)>,
+    ) -> impl Iterator<Item = (Range<u32>, Holders)> {
         let attempt_id = locations.attempt_id(self.id);
         let runs = move |(indices, holders)| self.damaged.split(attempt_id, indices, holders);
         let readable_alike = move |(run, holders): (Range<u32>, Holders)| {
             self.unreadable.split(attempt_id, run).into_iter().map(move |pieces| (pieces, holders.clone()))
         };
-        locations
-            .holdings()
+        holdings
             .flat_map(runs)
             .flat_map(readable_alike)
             .filter(|(pieces, _)| self.record.wants_kept_pieces(pieces.clone()))

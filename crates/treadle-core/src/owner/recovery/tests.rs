@@ -5,7 +5,7 @@ use super::Recovery;
 use crate::owner::objects::{Objects, Readability};
 use crate::owner::placement::Placement;
 use crate::owner::samples::{sample_node, sample_submission, sample_template, stored_on, stored_result};
-use crate::owner::session::{Context, HealthChanges};
+use crate::owner::session::{Context, HealthChanges, Reach};
 use crate::owner::tasks::Tasks;
 use crate::protocol::failure::Loss;
 use crate::protocol::ids::{Attempt, AttemptId, RecordId};
@@ -47,7 +47,7 @@ impl SavedResult {
 
     fn set_health(&mut self, nodes: &[u32], health: Health) {
         self.ctx.set_health(&nodes.iter().map(|&number| sample_node(number).into()).collect::<Vec<_>>(), health);
-        self.recovery.on_health_changed(&mut self.objects, HealthChanges::NODES);
+        self.recovery.on_health_changed(&mut self.objects, HealthChanges::of_nodes(Reach::Less));
     }
 
     /// Returns the loss that a waiter is told of after this much time.

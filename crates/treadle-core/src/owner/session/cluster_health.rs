@@ -25,12 +25,27 @@ const JUDGED_AFTER_A_MOVE: Duration = SUSPECT_AFTER.saturating_add(LATE_AFTER);
 pub struct HealthChanges {
     pub nodes: bool,
     pub owners: bool,
+    pub reach: Reach,
+}
+
+/// What may have become of the nodes that this process can reach. A later variant covers the earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    #[default]
+    Same,
+    /// Some node's health has changed, and none is known to have got worse.
+    NoLess,
+    /// Some node's health has got worse.
+    Less,
 }
 
 impl HealthChanges {
-    pub const NODES: Self = Self { nodes: true, owners: false };
-    pub const OWNERS: Self = Self { nodes: false, owners: true };
-    pub const EVERYONE: Self = Self { nodes: true, owners: true };
+    pub const OWNERS: Self = Self { nodes: false, owners: true, reach: Reach::Same };
+    pub const EVERYONE: Self = Self { nodes: true, owners: true, reach: Reach::Less };
+
+    pub fn of_nodes(reach: Reach) -> Self {
+        Self { nodes: true, owners: false, reach }
+    }
 }
 
 #[derive(Debug)]
@@ -290,12 +305,12 @@ impl ClusterHealth {
     pub(super) fn finish_membership_update(&mut self) {
         self.has_membership = true;
         self.most_store_bytes = self.most_store_bytes.max(self.members().map(|member| member.store_bytes).sum());
-        self.note_changes(HealthChanges::NODES);
+        self.note_changes(HealthChanges::of_nodes(Reach::Same));
     }
 
     pub(super) fn set_partitioned(&mut self, nodes: Vec<NodeId>) {
         self.partitioned = nodes.into_iter().collect();
-        self.note_changes(HealthChanges::NODES);
+        self.note_changes(HealthChanges::of_nodes(Reach::Same));
     }
 
     pub(super) fn set_avoided(&mut self, nodes: Set<NodeId>) -> bool {
@@ -326,6 +341,10 @@ impl ClusterHealth {
             .collect();
         let before = mem::replace(&mut self.unhealthy, unhealthy);
         let health_in = |report: &Map<Endpoint, (Health, Time)>, endpoint| report.get(&endpoint).map(|entry| entry.0);
+        let is_worse = |&endpoint: &Endpoint| health_in(&self.unhealthy, endpoint) > health_in(&before, endpoint);
+        if self.unhealthy.keys().any(|it| matches!(it, Endpoint::Node(_)) && is_worse(it)) {
+            self.note_changes(HealthChanges::of_nodes(Reach::Less));
+        }
         let has_changed = |&endpoint: &Endpoint| health_in(&before, endpoint) != health_in(&self.unhealthy, endpoint);
         before.keys().chain(self.unhealthy.keys()).copied().filter(has_changed).collect()
     }
@@ -356,7 +375,9 @@ impl ClusterHealth {
 
     /// A node that reaches a driver at its new node must have learnt of the move, so it can hear as well as send.
     pub(super) fn heard_from(&mut self, endpoint: Endpoint) {
-        self.changes.nodes |= matches!(endpoint, Endpoint::Node(node) if self.just_left.remove(&node).is_some());
+        if matches!(endpoint, Endpoint::Node(node) if self.just_left.remove(&node).is_some()) {
+            self.note_changes(HealthChanges::of_nodes(Reach::NoLess));
+        }
         if self.blackouts.has_silent_endpoints() && !self.unhealthy.contains_key(&endpoint) {
             self.blackouts.on_recovered(endpoint);
         }
@@ -371,7 +392,9 @@ impl ClusterHealth {
         };
         self.changes.owners |= self.unhealthy.iter().any(has_just_become_overdue);
         self.newly_accused.retain(|_, at| now - *at < SUSPECT_AFTER);
-        self.changes.nodes |= self.just_left.extract_if(|_, at| now - *at > JUDGED_AFTER_A_MOVE).count() > 0;
+        if self.just_left.extract_if(|_, at| now - *at > JUDGED_AFTER_A_MOVE).count() > 0 {
+            self.note_changes(HealthChanges::of_nodes(Reach::NoLess));
+        }
     }
 
     pub(super) fn needs_ticks(&self) -> bool {
@@ -381,6 +404,7 @@ impl ClusterHealth {
     pub(super) fn note_changes(&mut self, changes: HealthChanges) {
         self.changes.nodes |= changes.nodes;
         self.changes.owners |= changes.owners;
+        self.changes.reach = self.changes.reach.max(changes.reach);
     }
 
     pub(super) fn take_changes(&mut self) -> HealthChanges {

@@ -32,7 +32,7 @@ mod tests;
 
 use std::sync::Arc;
 
-pub use self::cluster_health::HealthChanges;
+pub use self::cluster_health::{HealthChanges, Reach};
 pub use self::context::Context;
 use self::failover::{Candidate, Failover, MoveReason};
 pub use self::inbound::Inbound;
