@@ -561,6 +561,7 @@ pub const LONGEST_PAUSE_IN_A_STAGE: Duration = Duration::from_secs(2);
 /// The longest that a node holds a result back for its stage to be mapped.
 pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
 const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));
+const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, ARRIVALS_SETTLE_IN, TICK], WAIT_FOR_STAGE_PLAN));
 /// The longest that a busy node holds a stripe back, for later results to fill its batch.
 pub const HOLD_STRIPES_FOR: Duration = Duration::from_secs(5);
 /// A stage that has had no task on a node for this long is taken to have ended there, although other stages go on.

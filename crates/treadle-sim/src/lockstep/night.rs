@@ -230,11 +230,14 @@ mod tests {
 
     #[test]
     fn large_stages_end_together_after_the_small_ones_and_make_one_hop() {
-        let jobs = [job(1000, 80 << 10), job(1000, 40 << 10), job(400, 16 << 10), job(400, 16 << 10)];
-        let report = run(&jobs, &[8.0; 16], None, &[]);
-        let [larger, large, small, _] = report.jobs_s[..] else { panic!("there are four jobs") };
-        assert!(5.0 * small < large && larger.max(large) < 1.25 * larger.min(large), "{report:?}");
-        assert!(report.bytes_sent_over_data < 1.1, "{report:?}");
+        // The first wave is a sixth of a stage of 400 tasks.
+        for (size, bytes) in [(400, 256 << 10), (1000, 40 << 10)] {
+            let jobs = [job(size, 2 * bytes), job(size, bytes), job(400, 16 << 10), job(400, 16 << 10)];
+            let report = run(&jobs, &[8.0; 16], None, &[]);
+            let [larger, large, small, _] = report.jobs_s[..] else { panic!("there are four jobs") };
+            assert!(5.0 * small < large && larger.max(large) < 1.25 * larger.min(large), "{report:?}");
+            assert!(report.bytes_sent_over_data < 1.1, "{report:?}");
+        }
     }
 
     #[test]

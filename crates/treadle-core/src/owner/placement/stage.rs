@@ -286,8 +286,10 @@ impl Stage {
 impl Stage {
     /// Makes the first map, if it is time to. Returns whether it did.
     pub fn plan_if_due(&mut self, ctx: &mut Context, set: &NodeSet) -> bool {
-        let has_seen_enough = |first: Time| {
-            self.sizes.results() >= SHAPES_TO_PLAN_BY.min(self.sent) || ctx.now() - first >= WAIT_FOR_MORE_SHAPES
+        let has_seen_enough = |first: Time| match set {
+            // The home follows from the sizes of this stage and of those that began with it, which gossip has yet to bring.
+            NodeSet::Only { .. } if self.is_large(ctx) => ctx.now() - first >= ARRIVALS_SETTLE_IN,
+            _ => self.sizes.results() >= SHAPES_TO_PLAN_BY.min(self.sent) || ctx.now() - first >= WAIT_FOR_MORE_SHAPES,
         };
         // The first of several jobs that start together must not have every node of a large cluster dial every other.
         let is_share_known = match set {
