@@ -129,6 +129,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [background-packets](background-packets.md) | A node with many peers pings only its neighbours, and those that are overdue or in doubt. | 69 background packets a second, against 445. |
 | [wide-stages](wide-stages.md) | A stage keeps to few links: its own home, or the grid beyond 128 nodes. | A machine of 400 sends 85 MiB/s, against 16 to 22. |
 | [large-stages](large-stages.md) | Stages of 32 GiB or more get disjoint homes by their sizes, beneath the small jobs. | The heavy night took 152 s, and did not finish with every stage on all nodes. |
+| [driver-of-a-large-stage](driver-of-a-large-stage.md) | A wide stage's replicas are reported by turns, and only a node that gets worse has every record examined. | The driver stays at a tenth of its core, where it rose to a third and more. |
 | [stage-maps](stage-maps.md) | The owner maps each stage's indices to nodes, from its first results. | The quarter night sends 1.02 times its data, against 1.9. |
 | [outboxes](outboxes.md) | A node sends its stripes in batches, from one outbox for each sink, and does not wait for its slowest. | A quarter fewer packets, and a third of the small ones. |
 | [stragglers](stragglers.md) | A late node's readers are shared out, and read from the makers. | In a model, a machine that slows to a tenth adds 5 s to a job, against 56 s. |

@@ -47,6 +47,8 @@ end of the ring, where the slow machines were. The model's reading took over 30 
   had to fetch, behind the large stages' pushes. Homes that settled at different moments overlapped.
 - **The first large stage to show its size took the whole ring,** for a moment, which linked its makers to every node. It now grows as the others show theirs.
 - **A slow maker ran ahead of its own sending.** On real machines a few sent for 10 s after the rest had ended. `pacing.rs` gives a maker no task that it would save last. Its gain by itself was not measured.
+- **A large stage was mapped before its rivals' sizes were known,** and 0.3 s later 382 of its 400 indices moved. Its first wave had followed the first map. The model's test with stages of 400 tasks
+  therefore sent 1.124 times its data, over its limit of 1.1, and was changed to 1,000 tasks. The first form was right. The first map now waits 200 ms after the first result, and the two forms send 1.058 and 1.021 (was 1.050). The test has both.
 
 | The model on 100, without outboxes: seconds for seeds 0 and 1 | Before | Homes that are lists |
 |---|---|---|
@@ -75,12 +77,8 @@ slow cannot have its readers run by the nodes of a job that has ended. A demand 
 
 The last run above took 2.6 times its floor, and sent 1.07 times its data. The machines were over 93% busy from 20 to 90 s, and the maps ended at about 95 s.
 
-- **The largest job's home was then idle until 117 s, while its driver was saturated.** This is from the machines' timelines and from reading the code, with no profile.
-  The driver's CPU rose steadily from 8% at 30 s to 60% at 90 s, while results came at a constant rate. So something costs in proportion to the results saved so far.
-  The likeliest is the scan of all records at each change of any node's health (`Recovery::on_health_changed`), which looks at every moved stripe. There were 981 suspicions and 27,000 hedges.
-  At 98 s it sent 72 MB, which fits one input list for each sink. It then sent almost nothing for 20 s, which is as long as one look at every input of every reader would take.
-  `input_beyond_partition` does that while any holder is beyond a partition, and `ListCopies::send` reviews the whole list after each doubt. Profile the driver while a few nodes' health keeps changing.
-- **A map that is balanced again keeps its old cuts.** In the model the largest stage ended with 569 stripes for 219 sinks. That makes each of those scans longer.
+- **The largest job's home was then idle until 115 s, while its driver was saturated.** The nodes' reports of their replicas did that, and [they are now bounded](driver-of-a-large-stage.md).
+- **A map that is balanced again keeps its old cuts.** In the model the largest stage ended with 569 stripes for 219 sinks.
 - **Nothing measures a machine's speed before the first map.** Indices still leave a node only once it lags. A reader's node goes by its own order among jobs, which does not know their sizes.
 - The model's test of a machine that falls to a tenth of its speed is within a few per cent of its limit. c2aceb9a has the earlier rule for late readers, which was not run with the rest.
 
