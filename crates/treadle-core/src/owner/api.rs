@@ -116,6 +116,9 @@ impl Owner {
         let content_sum = self.resumption.is_some().then(|| piece::content_sum(&piece, id(&self.objects, &self.ctx)));
         let put = self.objects.put(&mut self.ctx, piece, nested, second_copy);
         content_sum.and_then(|sum| self.if_resumable(|it, below| it.on_put(below.objects, put, sum)));
+        if self.objects.has_filled_run_to_store(&self.ctx, put) {
+            self.inheritance.store_to_make_room(&mut self.ctx, &mut self.objects, put.record);
+        }
         put
     }
 

@@ -49,6 +49,8 @@ enum Recipient {
     Handover,
     /// The driver, together with the lineage that has this position.
     Lineage(u64),
+    /// Nobody: the values are stored only to make room in this process, where they stay if that fails.
+    Nobody,
 }
 
 impl Recipient {
@@ -56,7 +58,7 @@ impl Recipient {
         match self {
             Self::Result(attempt_id) => attempt_id.record.owner,
             Self::Heir(heir) => heir,
-            Self::Handover | Self::Lineage(_) => ctx.driver_id(),
+            Self::Handover | Self::Lineage(_) | Self::Nobody => ctx.driver_id(),
         }
     }
 }
@@ -161,6 +163,10 @@ impl Creator {
         Some(self.collect(ctx, objects, Recipient::Handover, records, INLINE_BYTES)?.saved)
     }
 
+    pub fn store_to_make_room(&mut self, ctx: &mut Context, objects: &mut Objects, run: RecordId) {
+        self.collect(ctx, objects, Recipient::Nobody, vec![run], 0);
+    }
+
     /// Collects these records and the records inside them. Returns the batch if it is complete already.
     fn collect(
         &mut self,
@@ -216,7 +222,7 @@ impl Creator {
             // value that is saved already, and that would be lost with this process for as long as the store took.
             ctx.send_to_own_node(match recipient {
                 Recipient::Heir(_) | Recipient::Lineage(_) => OwnerToNode::PutForHeir { attempt_id, segment },
-                Recipient::Result(_) | Recipient::Handover => {
+                Recipient::Result(_) | Recipient::Handover | Recipient::Nobody => {
                     OwnerToNode::Put { attempt_id, segment, second_copy: true }
                 }
             });
@@ -320,7 +326,7 @@ impl Creator {
             Recipient::Heir(heir) => self.queue_for_heir(heir, batch),
             // Lineage is no reason for anything to fail, so it goes without the values that found no room.
             Recipient::Lineage(position) => self.bequests.complete(position, batch.saved),
-            Recipient::Handover => {}
+            Recipient::Handover | Recipient::Nobody => {}
         }
     }
 
@@ -624,6 +630,24 @@ mod tests {
             assert!(creator.is_waiting_for_store(ctx.now()));
             assert!(!creator.is_waiting_for_store(ctx.now() + RETRY_REPAIR_AFTER));
         }
+    }
+
+    #[test]
+    fn a_run_that_fills_near_the_budget_is_stored_and_stays_if_it_finds_no_room() {
+        let (mut ctx, mut creator) = (Context::sample_worker(), Creator::default());
+        let (mut objects, value) = (Objects::new(ctx.id()), Bytes::from(vec![7; 64 << 10]));
+        let fitting = ctx.value_memory_budget() / value.len();
+        let mut put = || {
+            let put = objects.put(&mut ctx, value.clone(), Vec::new(), true);
+            objects.has_filled_run_to_store(&ctx, put).then_some(put)
+        };
+        let last = (0..fitting).find_map(|_| put()).expect("a run fills before the budget is spent");
+        creator.store_to_make_room(&mut ctx, &mut objects, last.record);
+        let attempt_id = AttemptId { record: last.record, attempt: creator.storing[&last.record].0 };
+        let no_room = AttemptResult::failed(Failure::NoRoom { node: sample_node(1) });
+        creator.on_stored(&mut ctx, &mut objects, attempt_id, no_room);
+        assert!(!creator.is_waiting_for_store(ctx.now()) && !creator.has_unsent());
+        assert_eq!(objects[last.record].piece(last.index), Some(&value));
     }
 
     #[test]

@@ -146,6 +146,11 @@ impl InheritanceProtocol {
         self.creator.on_requested(ctx, objects, heir, vec![id], 0);
     }
 
+    /// Moves a worker's run of puts to the store, as it would be for an heir.
+    pub fn store_to_make_room(&mut self, ctx: &mut Context, objects: &mut Objects, run: RecordId) {
+        self.creator.store_to_make_room(ctx, objects, run);
+    }
+
     /// Some process has become healthy, silent or dead.
     pub fn on_owner_health_changed(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.heir.check_creators(ctx, objects, &mut self.takeovers);

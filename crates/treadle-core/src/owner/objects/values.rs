@@ -55,6 +55,10 @@ impl Objects {
         object
     }
 
+    pub fn has_filled_run_to_store(&self, ctx: &Context, put: ObjectId) -> bool {
+        self.puts.has_filled_run_to_store(ctx, &self.table, put)
+    }
+
     pub fn put_in_memory(&mut self, ctx: &mut Context, piece: Bytes) -> ObjectId {
         let object = self.next_put_id(ctx, piece.len(), true);
         ctx.reserve_serials(1);

@@ -2,6 +2,9 @@
 //!
 //! A small value stays in its owner's memory, where it is lost only together with its owner. Small values that follow each
 //! other share one record, which is called a run of puts. A large value goes to the store, like a task's result.
+//!
+//! A process whose budget for values is spent stores each small value as a record of its own, which is many times slower. So
+//! a worker that is near its budget has each run stored whole as that fills.
 
 use std::mem;
 
@@ -53,6 +56,10 @@ fn may_keep_in_memory(ctx: &Context, table: &ObjectTable, piece_bytes: usize) ->
     piece_bytes <= SMALL_PUT_BYTES && table.value_bytes() < ctx.value_memory_budget()
 }
 
+fn is_full(ctx: &Context, pieces: usize, bytes: usize) -> bool {
+    pieces >= ctx.scale().of(MOST_PIECES_IN_RUN) || bytes >= ctx.scale().of(MOST_BYTES_IN_RUN)
+}
+
 impl Puts {
     pub fn is_idle(&self) -> bool {
         self.storing.is_empty()
@@ -79,10 +86,10 @@ impl Puts {
         if has_refs_inside || !may_keep_in_memory(ctx, table, piece_bytes) {
             return new.object(0);
         }
-        if let Some((id, ..MOST_BYTES_IN_RUN)) = self.open_run
+        if let Some((id, run_bytes)) = self.open_run
             && let Some(record) = table.get(id).filter(|record| !record.is_pinned() && !record.is_in_lineage())
             && let RecordState::Pieces(pieces) = record.state()
-            && pieces.len() < MOST_PIECES_IN_RUN
+            && !is_full(ctx, pieces.len(), run_bytes)
         {
             return id.object(pieces.len() as u32);
         }
@@ -131,6 +138,14 @@ impl Puts {
                 LargePut { attempt: Attempt::default(), piece, second_copy, is_optional: false, made_at: ctx.now() },
             );
         }
+    }
+
+    /// Whether the value that was just put has filled a run that should leave this process's memory. A driver's runs never
+    /// do, since other processes know by their ids where they are.
+    pub fn has_filled_run_to_store(&self, ctx: &Context, table: &ObjectTable, put: ObjectId) -> bool {
+        !ctx.is_driver()
+            && self.open_run.is_some_and(|(id, bytes)| id == put.record && is_full(ctx, put.index as usize + 1, bytes))
+            && !table.has_room_for_puts(ctx)
     }
 
     /// Lets no more values join this record.

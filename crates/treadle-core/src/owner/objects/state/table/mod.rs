@@ -32,8 +32,8 @@ use crate::{BUDGET, Map};
 
 /// A shorter list of watchers is never searched for those that are no longer wanted.
 const PRUNE_FROM_WATCHERS: usize = 4;
-/// The part of a worker's budget for values that is left to what its present task puts.
-const ROOM_FOR_PUTS: usize = 64 << 20;
+/// The part of a worker's budget for values that is left to new puts. It holds one run while two are on their way to the store.
+const ROOM_FOR_PUTS: usize = 96 << 20;
 
 #[derive(Debug)]
 pub struct ObjectTable {
@@ -184,11 +184,15 @@ impl ObjectTable {
         Some(locations)
     }
 
+    pub fn has_room_for_puts(&self, ctx: &Context) -> bool {
+        self.value_bytes + ctx.scale().of(ROOM_FOR_PUTS) <= ctx.scale().of(ctx.value_memory_budget())
+    }
+
     /// Gives a record whose value is in memory its replicas. The value stays too, for as long as a stripe has one holder,
     /// unless that would leave the next puts no room. They would have only one holder all the same, and a record each.
     pub fn store_value(&mut self, ctx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
-        let has_room = self.value_bytes + ROOM_FOR_PUTS <= ctx.value_memory_budget();
-        let original = (has_room && !locations.has_second_replicas()).then(|| self[id].state.clone());
+        let original =
+            (self.has_room_for_puts(ctx) && !locations.has_second_replicas()).then(|| self[id].state.clone());
         self.set_state(ctx, id, RecordState::Stored(locations));
         if let Some(original) = original {
             self.value_bytes += original.bytes();
