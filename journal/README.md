@@ -173,6 +173,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [pinning-long-lists](pinning-long-lists.md) | A long list of refs pins whole records. | The driver's CPU time fell from 3.7 to 2.2 s. |
 | [shuffle-of-puts](shuffle-of-puts.md) | Small puts share blocks and long runs, and equal lists of refs share pins. | The form still takes 1.75 times as long as the plain one, against a limit of 1.5. |
 | [waiting-one-at-a-time](waiting-one-at-a-time.md) | `wait` checks only what is new in its list. | A loop over 100,000 refs takes 2.7 times as long as copying its lists, against 28. |
+| [short-shuffles](short-shuffles.md) | A round of a short shuffle waits for the driver and for each piece's CPU time, and for no timer. | Not cured: a reducer with an input of its own doubles the driver's time. |
 | [inbound-priority](inbound-priority.md) | Reads overtake an owner's backlog of messages. | Small gets take about 180 ms in a flood, and used to take seconds. |
 | [spin-before-sleep](spin-before-sleep.md) | A waiter spins for 250 µs when cores are idle. | 8,740 round trips a second, against 4,370. |
 | [parallel-gather](parallel-gather.md) | Inputs are gathered on I/O threads, outside the event loop. | The job takes 2.7 s on one node, against 3.6 s. |

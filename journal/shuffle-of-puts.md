@@ -62,11 +62,29 @@ the plain form. Its price is that a pinned record can keep up to 32 MiB of unwan
 ## The cliff on one node
 
 A worker keeps a stored run's values for as long as they have only one holder, and they count towards its budget of 512 MiB. On one node that filled the
-budget, after which each put was stored as a record of its own, with one holder all the same. So a worker now keeps such values only while 64 MiB of its budget stay free.
+budget, after which each put was stored as a record of its own, with one holder all the same. So a worker now keeps such values only while some of its budget stays free.
 
 At 1,200 x 1,200 on two workers, in two runs of each in turn with the `quick` profile and a load of over 200, all processes took 213 and 163 s of CPU before, and 35 and 40 s after. The plain form took 21 s.
 
-The cliff is still there for a driver, and for one task that puts more than the room that is left. Storing a full run whole would end it, and is not built.
+That left the cliff for one task that puts more than the room that is left, and for an actor that keeps its puts. So **a worker that is within 96 MiB of its
+budget stores each run whole as it fills,** by the path that stores runs for heirs. `put` does not wait for that. If the store lags or is full, the run stays in
+memory, and at the budget puts are stored one by one as before, which slows the program or tells it that there is no room.
+
+These are single runs with the `quick` profile at a load of about 30, of 400,000 puts of 2 KiB in a row.
+
+| | A put within the budget | A put past it | Records |
+|---|---|---|---|
+| A task, at b26e5de2 | 4 to 10 µs | 100 to 145 µs | 139,904 |
+| **A task, with runs stored whole** | 4 to 6 µs | **5 µs** | **25** |
+| A driver, which is unchanged | 3 to 4 µs | 66 to 123 µs | |
+
+**The cliff is still there for a driver.** Other processes know by the id of a driver's run that it is in the driver's memory, and named runs read it there. Storing it
+needs a second kind of id, an upload for a remote driver and a retry after a failover. None of that is built.
+
+The simulator's programs seldom fill a run, even with scaled sizes. So we also ran 300 seeds with every other put of a worker sending its run to the store, and none failed.
+
+**What remains of the gap is flat.** At 1,400 x 1,400 on one node of seven cores, the puts took 38 s of CPU against 25. The extension had 6 s of the difference,
+`malloc` and copies 3, and the interpreter and the node's own code 1.5 each. No function of Treadle's had 2% of the samples.
 
 ## Wrong guesses
 
