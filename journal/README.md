@@ -50,7 +50,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [chains](chains.md) | Past stages stay back to a checkpoint, which is on fixed circles of nodes. | Simulated, 25 shuffles of 427 s take 505 s with a tenth lost every 120 s, and never used to end. |
 | [waves](waves.md) | Repair begins at suspicion, and a rerun stores only the stripes that were lost. | With a machine replaced every 10 s, a job of 40 s takes 45 s, and never used to end. |
 | [zones](zones.md) | A node's id has its zone, and two replicas go to two zones. | With three zones a shuffle sends 1.29 times its data, and outlives a zone with no rerun. |
-| [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. |
+| [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. Twenty joiners have each replica read 1.4 times. |
 | [draining](draining.md) | A draining node copies its own replicas away. | Two drains beside a paused driver take 1.1 s, and used to hang. |
 | [drain-deadlines](drain-deadlines.md) | A drain can have a deadline, and a node can be forgotten. | A third of the machines leave a shuffle in 4 to 7 s, and no task runs twice. |
 | [transferring-tasks](transferring-tasks.md) | A drained worker gives its unstarted tasks to the driver. | Two of five kinds of endless drain now end. |
@@ -129,6 +129,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [background-packets](background-packets.md) | A node with many peers pings only its neighbours, and those that are overdue or in doubt. | 69 background packets a second, against 445. |
 | [wide-stages](wide-stages.md) | A stage keeps to few links: its own home, or the grid beyond 128 nodes. | A machine of 400 sends 85 MiB/s, against 16 to 22. |
 | [large-stages](large-stages.md) | Stages of 32 GiB or more get disjoint homes by their sizes, beneath the small jobs. | The heavy night took 152 s, and did not finish with every stage on all nodes. |
+| [driver-of-a-large-stage](driver-of-a-large-stage.md) | A wide stage's replicas are reported by turns, and only a node that gets worse has every record examined. | The driver stays at a tenth of its core, where it rose to a third and more. |
 | [stage-maps](stage-maps.md) | The owner maps each stage's indices to nodes, from its first results. | The quarter night sends 1.02 times its data, against 1.9. |
 | [outboxes](outboxes.md) | A node sends its stripes in batches, from one outbox for each sink, and does not wait for its slowest. | A quarter fewer packets, and a third of the small ones. |
 | [stragglers](stragglers.md) | A late node's readers are shared out, and read from the makers. | In a model, a machine that slows to a tenth adds 5 s to a job, against 56 s. |
@@ -174,6 +175,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [pinning-long-lists](pinning-long-lists.md) | A long list of refs pins whole records. | The driver's CPU time fell from 3.7 to 2.2 s. |
 | [shuffle-of-puts](shuffle-of-puts.md) | Small puts share blocks and long runs, and equal lists of refs share pins. | The form still takes 1.75 times as long as the plain one, against a limit of 1.5. |
 | [waiting-one-at-a-time](waiting-one-at-a-time.md) | `wait` checks only what is new in its list. | A loop over 100,000 refs takes 2.7 times as long as copying its lists, against 28. |
+| [short-shuffles](short-shuffles.md) | A round of a short shuffle waits for the driver and for each piece's CPU time, and for no timer. | Not cured: a reducer with an input of its own doubles the driver's time. |
 | [inbound-priority](inbound-priority.md) | Reads overtake an owner's backlog of messages. | Small gets take about 180 ms in a flood, and used to take seconds. |
 | [spin-before-sleep](spin-before-sleep.md) | A waiter spins for 250 µs when cores are idle. | 8,740 round trips a second, against 4,370. |
 | [parallel-gather](parallel-gather.md) | Inputs are gathered on I/O threads, outside the event loop. | The job takes 2.7 s on one node, against 3.6 s. |
@@ -268,6 +270,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [check-of-waves-and-resuming](runs/check-of-waves-and-resuming.md) | The same after zones, patience, resuming and placement groups, with a review of the checkers' new rules. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job is no slower after the fixes in `bugs`, but a shuffle of pandas frames is. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
+| [review-since-b26e5de2](runs/review-since-b26e5de2.md) | What the promises, checkers and fault tests came to accept after b26e5de2, what was undone, and why the rest stands. |
 | [tests-that-fail-by-chance](runs/tests-that-fail-by-chance.md) | Repeated runs of tests that had failed once, and two runs of the check. |
 | [simulator-searches](runs/simulator-searches.md) | The searches of the simulator, and the bugs that they found. |
 | [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |

@@ -395,6 +395,8 @@ pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
 pub const ASK_FOR_CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// How long a draining co-holder may make no progress with a repair before it is no longer counted on.
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
+/// How long a node of a large cluster may hold back the news that it has taken a repair of something that can be computed again.
+pub const REPORT_REPAIRS_WITHIN: Duration = Duration::from_secs(1);
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.
 pub const FLUSH_REPORTS_WITHIN: Duration = SUSPECT_AFTER;
 /// A node spares its disk for this long after its last task, when it verifies its replicas for a joining node. In the gaps of a
@@ -561,6 +563,7 @@ pub const LONGEST_PAUSE_IN_A_STAGE: Duration = Duration::from_secs(2);
 /// The longest that a node holds a result back for its stage to be mapped.
 pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
 const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));
+const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, ARRIVALS_SETTLE_IN, TICK], WAIT_FOR_STAGE_PLAN));
 /// The longest that a busy node holds a stripe back, for later results to fill its batch.
 pub const HOLD_STRIPES_FOR: Duration = Duration::from_secs(5);
 /// A stage that has had no task on a node for this long is taken to have ended there, although other stages go on.
