@@ -82,7 +82,15 @@ pub const NEXT_PROBE_WITHIN: Duration = PROBE_EVERY.saturating_add(TICK);
 /// However long a link has stalled before its peer's first heartbeat, only this much counts against it.
 pub const FIRST_STALL_COUNTS_FOR: Duration = LINK_SAMPLE_PERIOD;
 /// Nodes that were lost within this time of each other may have been each other's only neighbours.
-pub const LOSSES_ARE_ONE_WAVE_WITHIN: Duration = SUSPECT_AFTER.saturating_mul(2);
+pub const LOSSES_ARE_ONE_WAVE_WITHIN: Duration = SUSPECT_AT_THE_LATEST;
+/// However many losses a node hears of, it calls its three successors no more often than this.
+pub const CALL_THE_ROLL_AT_MOST_EVERY: Duration = SUSPECT_AFTER;
+/// A node asks all whom it relies on once three of its wards have been silent for this long, which no harmless pause does.
+pub const WARD_IS_GONE_AFTER: Duration = HARMLESS_PAUSE.saturating_add(PROBE_EVERY);
+/// How far apart the silences of wards that were lost together can seem to begin, since some were chosen after the loss.
+pub const WARDS_GO_TOGETHER_WITHIN: Duration = Duration::from_secs(5);
+/// A node lists whoever has been silent for this long, however unwell it seems itself. It may be the only survivor.
+pub const ANYBODY_LISTS_AFTER: Duration = IGNORE_IN_LOCAL_HEALTH_AFTER;
 /// What is allowed for urgent news to reach every node: ten hops, each behind the batch before it.
 const GOSSIP_SPREADS_WITHIN: Duration = Duration::from_millis(500);
 /// How long a node of a large cluster holds an acknowledgement, in case a reply can carry it.
@@ -101,9 +109,24 @@ const _: () = assert!(fit_within(
     &[GIVE_UP_AFTER, TICK, GOSSIP_SPREADS_WITHIN, TICK, SUSPECT_AT_THE_LATEST, TICK, RETRY_REPAIR_AFTER, TICK],
     PROMISED_LIMIT
 ));
-// If its neighbours were lost with it, they are listed as silent, and it is then watched as if its probe were due.
+// If its neighbours were lost with it, they are put in doubt. It is then called as if its probe were due, and listed by its caller.
+const GIVE_UP_ON_THE_TRUSTED_AFTER: Duration = GIVE_UP_AFTER.saturating_sub(PROBE_EVERY).saturating_add(TICK);
 const _: () = assert!(fit_within(
-    &[GIVE_UP_AFTER, TICK, GOSSIP_SPREADS_WITHIN, TICK, GIVE_UP_AFTER.saturating_sub(PROBE_EVERY), TICK, TICK],
+    &[
+        SUSPECT_AT_THE_LATEST,
+        TICK,
+        GOSSIP_SPREADS_WITHIN,
+        CALL_THE_ROLL_AT_MOST_EVERY,
+        GIVE_UP_ON_THE_TRUSTED_AFTER,
+        GOSSIP_SPREADS_WITHIN,
+        RETRY_REPAIR_AFTER,
+        TICK
+    ],
+    PROMISED_LIMIT
+));
+// If most of the cluster was lost, each survivor finds three of its wards gone, and asks for itself.
+const _: () = assert!(fit_within(
+    &[SUSPECT_AFTER, TICK, WARD_IS_GONE_AFTER, TICK, TICK, GIVE_UP_ON_THE_TRUSTED_AFTER, TICK],
     PROMISED_LIMIT
 ));
 

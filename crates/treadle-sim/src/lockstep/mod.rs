@@ -77,6 +77,10 @@ struct LockstepCluster {
     /// No search for a fallback path gets to this host or leaves it. That is how packet loss at a node looks to the router,
     /// while the small messages on the node's other links still pass.
     unroutable: Option<usize>,
+    /// The hosts that are overloaded. Only their links with every fourth host work, and no search gets through them.
+    overloaded: Vec<usize>,
+    /// The hosts that have vanished.
+    lost: Vec<usize>,
     now: Time,
     steps: usize,
     /// Whether every host's bytes are counted. Encoding all gossip is slow, so by default only the first host's bytes
@@ -163,9 +167,14 @@ impl LockstepCluster {
             (self.partly_isolated.clone(), self.partition, self.nodes_per_machine);
         let is_lost_to =
             |one: usize, other: usize| away[one] || (other >= REACHED_BY_ALL && partly_isolated.contains(&one));
+        let (lost, overloaded) = (self.lost.clone(), self.overloaded.clone());
+        let drops =
+            |one: usize, other: usize| lost.contains(&one) || (overloaded.contains(&one) && !other.is_multiple_of(4));
         let is_one_way = self.is_partition_one_way;
         let is_partitioned = |from: usize, to: usize| {
             partition.is_some_and(|partition| partition(from, to) || (!is_one_way && partition(to, from)))
+                || drops(from, to)
+                || drops(to, from)
         };
         let connects = |from: usize, to: NodeId| {
             let to = place(to, nodes_per_machine);
@@ -195,7 +204,8 @@ impl LockstepCluster {
         under_way.retain(|(from, to, _)| !is_partitioned(*from, place(*to, nodes_per_machine)));
         under_way.retain(|(from, to, frame)| {
             let is_its_link = |host| [*from, place(*to, nodes_per_machine)].contains(&host);
-            !(matches!(frame, Frame::SourceRouted(_)) && self.unroutable.is_some_and(is_its_link))
+            !(matches!(frame, Frame::SourceRouted(_))
+                && self.unroutable.iter().chain(&overloaded).copied().any(is_its_link))
         });
         for (from, to, frame) in under_way {
             if connects(from, to) { self.deliver(from, to, frame) } else { self.held_up.push((from, to, frame)) }

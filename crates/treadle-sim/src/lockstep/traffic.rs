@@ -102,6 +102,24 @@ mod tests {
     }
 
     #[test]
+    fn vanished_machines_cost_little_in_a_cluster_without_a_grid_too() {
+        let mut cluster = LockstepCluster::start(25);
+        cluster.run_for(GIVE_UP_AFTER);
+        let before = cluster.background_of(0, SEARCH_FOR_LOST_NODES_EVERY);
+        (0..15).for_each(|_| cluster.start_node());
+        cluster.run_for(SUSPECT_AFTER);
+        cluster.partition = Some(|one, _| one < 15);
+        cluster.run_for(2 * VANISHED_AFTER);
+        let after = cluster.background_of(15, SEARCH_FOR_LOST_NODES_EVERY);
+        assert!(after < 1.3 * before, "{before} packets a second, and then {after}");
+        assert_eq!(cluster.listed_as(20, MemberStatus::Silent), 15);
+
+        cluster.partition = None;
+        cluster.run_for(3 * SUSPECT_AFTER);
+        assert_eq!(cluster.listed_as(20, MemberStatus::Alive), 40);
+    }
+
+    #[test]
     fn vanished_machines_cost_little_however_many_they_are_and_are_soon_listed_again_if_they_return() {
         let mut cluster = LockstepCluster::start(44);
         cluster.run_for(GIVE_UP_AFTER);

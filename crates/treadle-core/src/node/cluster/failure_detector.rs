@@ -363,6 +363,11 @@ impl FailureDetector {
         if self.trust.rely_on(now, node) && is_listed_running {
             return;
         }
+        self.ask_at_once(now, node);
+    }
+
+    /// Watches a node that may have been silent for a while already.
+    pub(super) fn ask_at_once(&mut self, now: Time, node: NodeId) {
         let was_trusted = self.trust.is_in_crowd() && !self.nodes.contains_key(&node);
         self.watch(now, node.into());
         if let Some(watched) = self.nodes.get_mut(&node).filter(|_| was_trusted) {
@@ -707,6 +712,21 @@ impl FailureDetector {
         self.nodes.get(&node).is_some_and(|node| node.is_late(now))
     }
 
+    /// Returns whether the node has made a round trip with this one, and has not been late since.
+    pub(super) fn is_answering(&self, now: Time, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.has_answered && !node.is_late(now))
+    }
+
+    /// Returns whether the node is watched, and has made no round trip since then.
+    pub(super) fn is_silent_since(&self, since: Time, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.last_good <= since)
+    }
+
+    /// Returns whether this node's own loop has lately run late.
+    pub(super) fn is_lagging(&self) -> bool {
+        self.score.is_lagging()
+    }
+
     /// Returns whether the node's latest messages may have been written on the other side of a partition.
     pub fn was_lately_unhealthy(&self, now: Time, node: NodeId) -> bool {
         self.nodes.get(&node).and_then(|node| node.unhealthy_at).is_some_and(|at| now - at < WATCH_FOR)
@@ -726,11 +746,11 @@ impl FailureDetector {
         self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)
     }
 
-    /// Returns whether trust in the node has ended, and it has yet to answer.
+    /// Returns whether trust in the node has ended or is about to, and it has yet to answer.
     pub fn is_unconfirmed(&self, node: NodeId) -> bool {
         self.trust.is_in_crowd()
             && (self.trust.is_in_doubt(node)
-                || self.nodes.get(&node).is_some_and(|it| it.was_trusted && !it.has_answered))
+                || self.nodes.get(&node).map_or(self.trust.is_shaken(), |it| it.was_trusted && !it.has_answered))
     }
 
     /// Lists the nodes that something relies on, and that are presumed to answer although they are not watched.

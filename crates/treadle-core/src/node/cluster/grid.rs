@@ -35,7 +35,7 @@ impl GridCache {
     }
 
     pub fn has_several_rows(&self, membership: &Membership) -> bool {
-        membership.len() > self.one_row_up_to
+        membership.nodes() > self.one_row_up_to
     }
 
     pub fn latest(&self) -> &Grid {

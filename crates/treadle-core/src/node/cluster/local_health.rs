@@ -79,6 +79,10 @@ impl LocalHealthScore {
         self.is_congested = newly_late >= MANY.max(nodes.len() / 4);
     }
 
+    pub fn is_lagging(&self) -> bool {
+        self.lag > 0
+    }
+
     /// Returns how long a healthy peer may be silent before it is suspect. `many_are_late` refers to peers of the same
     /// kind, which are either nodes or local processes.
     pub fn suspect_after(&self, many_are_late: bool) -> Duration {

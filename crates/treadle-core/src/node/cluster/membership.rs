@@ -30,6 +30,8 @@ pub(crate) struct Membership {
     other_machines: Map<u32, usize>,
     /// How many of them are outside this node's zone, if it has one.
     outside_zone: usize,
+    /// How many of the entries are nodes.
+    nodes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -66,6 +68,7 @@ impl Membership {
             gateways: Map::default(),
             other_machines: Map::default(),
             outside_zone: 0,
+            nodes: 0,
         };
         membership.merge(Time(0), GossipUpdate::Node(MemberState::new(me, 0, MemberStatus::Alive)), None);
         membership
@@ -113,7 +116,9 @@ impl Membership {
             self.last_urgent_change = self.last_change;
         }
         self.changes.insert(self.last_change, subject);
-        self.entries.insert(subject, Entry { update, change: self.last_change, heard_from, heard_at: now });
+        let earlier =
+            self.entries.insert(subject, Entry { update, change: self.last_change, heard_from, heard_at: now });
+        self.nodes += usize::from(earlier.is_none() && matches!(subject, Subject::Node(_)));
         true
     }
 
@@ -161,6 +166,11 @@ impl Membership {
 
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    /// Returns how many nodes are listed, whatever their status.
+    pub fn nodes(&self) -> usize {
+        self.nodes
     }
 
     /// Returns up to `count` nodes that are alive, chosen at random.
@@ -257,6 +267,7 @@ impl Membership {
         let state = MemberState { is_catching_up: true, ..self.own().clone() };
         let own = self.entries.remove(&Subject::Node(self.me)).expect("a node lists itself");
         self.changes.remove(&own.change);
+        self.nodes -= 1;
         self.merge(now, GossipUpdate::Node(state), None);
     }
 
@@ -303,6 +314,7 @@ impl Membership {
         let mut expired = Vec::new();
         for (_, entry) in self.entries.extract_if(is_prunable) {
             self.changes.remove(&entry.change);
+            self.nodes -= usize::from(entry.update.member_state().is_some());
             expired.extend(
                 entry.update.member_state().filter(|it| it.status == MemberStatus::Expired).map(|it| it.member.clone()),
             );
@@ -316,6 +328,7 @@ impl Membership {
     }
 
     pub fn check_invariants(&self) {
+        assert_eq!(self.nodes, self.member_states().count(), "the count of nodes is wrong");
         assert_eq!(self.changes.len(), self.entries.len(), "the membership's change log does not list each entry once");
         for (subject, entry) in &self.entries {
             assert_eq!(self.changes.get(&entry.change), Some(subject), "an entry would never be gossiped");

@@ -12,8 +12,8 @@
 //! - `membership`, `gossip`, `cluster_merge`, `expiry` and `lost_neighbours` maintain the list of members, and `grid`
 //!   lays the list out.
 //! - `failure_detector`, with `process_monitor` and `local_health`, judges silence, and `scout` finds a way out
-//!   when every peer is silent. `trust` spares a node with many peers from pinging them, and `dormancy` rests the search for
-//!   nodes that have vanished.
+//!   when every peer is silent. `trust` spares a node with many peers from pinging them, `witness` limits whom it may
+//!   accuse, and `dormancy` rests the search for nodes that have vanished.
 //! - `transfer_monitor` and `link_tester` judge links by the progress of their transfers.
 //! - `speed_monitor` and `outliers` find slow machines. Slowness steers work and never changes an endpoint's health.
 //! - `local_processes`, `health_report` and `partition_notifier` serve the processes that are attached to this node.
@@ -43,6 +43,7 @@ mod speed_monitor;
 mod tests;
 mod transfer_monitor;
 mod trust;
+mod witness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -66,6 +67,7 @@ use self::scout::Scout;
 use self::speed_monitor::{SPEED_CONTROL_GROUP_SIZE, SpeedMonitor, SpeedMonitorAction};
 use self::transfer_monitor::LinkTest;
 use self::trust::Standing;
+use self::witness::Witness;
 use crate::node::context::Context;
 use crate::node::event::{Effect, JobEvent};
 use crate::node::incident::Incident;
@@ -87,6 +89,7 @@ pub(crate) struct Cluster {
     expiry: Expiry,
     lost_neighbours: LostNeighbours,
     scout: Scout,
+    witness: Witness,
     link_tester: LinkTester,
     /// How many links this node has set out to test since it last became degraded.
     links_tested: usize,
@@ -150,6 +153,7 @@ impl Cluster {
             expiry,
             lost_neighbours: LostNeighbours::default(),
             scout: Scout::default(),
+            witness: Witness::default(),
             link_tester,
             links_tested: 0,
             speed_monitor,
@@ -355,7 +359,7 @@ impl Cluster {
                     self.peers.detector.trust.doubt(ctx.now(), state.member.id);
                 }
                 if matches!(state.status, MemberStatus::Silent | MemberStatus::Dead) && !state.has_drained() {
-                    self.peers.detector.trust.on_loss(ctx.now());
+                    self.witness.on_loss(ctx.now(), state.member.id);
                 }
                 // The node itself says that it is leaving, and has not finished a drain.
                 if state.status == MemberStatus::Dead && from == Some(state.member.id) && !state.has_drained() {
@@ -831,6 +835,10 @@ impl Cluster {
         ctx.transport.set_unhurried(self.peers.uses_relays());
         let standing =
             Standing { is_cluster_large: self.peers.uses_relays(), neighbours_answer: self.neighbours_answer(ctx) };
+        let neighbours: Vec<NodeId> = self.gossip.neighbours().collect();
+        for node in self.witness.tick(ctx.now(), &mut self.peers, &neighbours, standing.neighbours_answer) {
+            self.on_node_suspected(ctx, node);
+        }
         let Peers { detector, dormancy, membership, .. } = &mut self.peers;
         detector.review_trust(ctx.now(), standing, |node| {
             membership.member_state(node).is_some_and(|it| it.status == MemberStatus::Silent)
@@ -865,15 +873,19 @@ impl Cluster {
         answering >= late && (answering > 0 || given_up == 0)
     }
 
-    /// Only neighbours publish doubts, so an overloaded node cannot have everybody look at everybody. One that hears none of its
-    /// neighbours publishes nothing, since that would arrive only when its own trouble is over.
+    fn is_ward(&self, node: NodeId) -> bool {
+        self.witness.is_calling(node) || self.gossip.neighbours().any(|it| it == node)
+    }
+
+    /// A node that hears none of its neighbours publishes no doubt, since that would arrive only when its own trouble is over.
     fn on_node_suspected(&mut self, ctx: &mut Context, node: NodeId) {
-        self.peers.detector.trust.on_loss(ctx.now());
-        let is_news = self.peers.status(node).is_running() && !self.peers.detector.trust.is_in_doubt(node);
+        // The doubt about a node that is being called may be an old one, which those who rely on the node have settled.
+        let is_news = !self.peers.detector.trust.is_in_doubt(node) || self.witness.is_calling(node);
         if is_news
+            && self.peers.status(node).is_running()
             && self.peers.uses_relays()
-            && self.gossip.neighbours().any(|it| it == node)
-            && self.gossip.neighbours().any(|it| !self.peers.detector.is_late(ctx.now(), it))
+            && self.is_ward(node)
+            && witness::is_in_touch(ctx.now(), &self.peers.detector, self.gossip.neighbours())
         {
             self.merge(ctx, self.peers.membership.next_doubt_about(node), None);
             self.gossip.send_without_delay();
@@ -884,7 +896,20 @@ impl Cluster {
     fn doubt_with_its_machine(&mut self, ctx: &Context, node: NodeId) {
         let Peers { membership, detector, .. } = &mut self.peers;
         let mates = membership.others().filter(|it| it.machine() == node.machine() && !ctx.is_on_this_machine(node));
-        mates.chain([node]).for_each(|it| detector.trust.doubt(ctx.now(), it));
+        for doubted in mates.chain([node]) {
+            detector.trust.doubt(ctx.now(), doubted);
+            self.witness.on_loss(ctx.now(), doubted);
+        }
+    }
+
+    /// Lists a node that this one has given up on. `test_links` tries again if this node may not do so yet.
+    fn list_as_silent(&mut self, ctx: &mut Context, node: NodeId) {
+        if !self.peers.uses_relays()
+            || !self.peers.status(node).is_running()
+            || self.witness.may_list(ctx.now(), &self.peers, node, self.is_ward(node))
+        {
+            self.publish_silence(ctx, node);
+        }
     }
 
     pub fn has_health_changes(&self) -> bool {
@@ -916,7 +941,7 @@ impl Cluster {
             match endpoint {
                 Endpoint::Owner(owner) => self.events.push_back(ClusterEvent::ProcessHealthChanged(owner, health)),
                 Endpoint::Node(node) if health == Health::GivenUp && !self.is_degraded_but_heard(ctx, node) => {
-                    self.publish_silence(ctx, node);
+                    self.list_as_silent(ctx, node);
                 }
                 Endpoint::Node(node) if health == Health::Suspect => self.on_node_suspected(ctx, node),
                 Endpoint::Node(_) => {}
@@ -1014,7 +1039,7 @@ impl Cluster {
                 }
         };
         for node in self.peers.detector.watched_nodes().filter(has_fallen_silent).collect::<Vec<_>>() {
-            self.publish_silence(ctx, node);
+            self.list_as_silent(ctx, node);
         }
         LinkTester::update_monitor(ctx, &mut self.peers);
         for node in self.peers.transfer_monitor.nodes_to_watch().collect::<Vec<_>>() {

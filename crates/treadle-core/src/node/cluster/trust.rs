@@ -2,18 +2,15 @@
 //!
 //! Such a node is *in a crowd*. It pings its gossip neighbours, and tells everybody when one of them falls silent. It takes the
 //! other nodes' lives on trust, until such a *doubt* arrives or an answer of its own is overdue. So every node that stops is
-//! noticed by all who rely on it, unless its neighbours stop with it. Those are at least three, and after three losses at
-//! once nobody is taken on trust. A node whose own neighbours are mostly late pings all whom it awaits, and finds out about the
-//! others through those three losses.
+//! noticed by all who rely on it, unless its neighbours stop with it, which is a case for `witness`. A node whose own neighbours
+//! are mostly late pings all whom it awaits.
 //!
 //! No waiter depends on any of this: the nodes that a process waits for are probed from end to end, in a crowd too.
-
-use std::collections::VecDeque;
 
 use crate::Map;
 use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{LOSSES_ARE_ONE_WAVE_WITHIN, VANISHED_AFTER, WATCH_FOR};
+use crate::protocol::timing::{LATE_AFTER, VANISHED_AFTER, WATCH_FOR};
 
 /// The most peers that a node of a large cluster pings all the time.
 const FEW_PEERS: usize = 24;
@@ -35,15 +32,15 @@ pub(super) struct Trust {
     relied_on: Map<NodeId, Time>,
     /// When each node was last put in doubt, unless it has made a round trip with this one since.
     doubts: Map<NodeId, Time>,
-    /// When the latest few nodes were suspected here, or listed as silent or dead.
-    losses: VecDeque<Time>,
-    wave_until: Time,
+    /// So many of the nodes that this one answers for are silent that it may soon have to ask all the others.
+    is_shaken: bool,
+    suspended_until: Time,
 }
 
 impl Default for Trust {
     fn default() -> Self {
-        let (standing, is_in_crowd, relied_on, doubts, losses, wave_until) = Default::default();
-        Self { standing, few_peers: FEW_PEERS, is_in_crowd, relied_on, doubts, losses, wave_until }
+        let (standing, is_in_crowd, relied_on, doubts, is_shaken, suspended_until) = Default::default();
+        Self { standing, few_peers: FEW_PEERS, is_in_crowd, relied_on, doubts, is_shaken, suspended_until }
     }
 }
 
@@ -81,7 +78,7 @@ impl Trust {
     /// Returns whether the node is taken on trust. Otherwise the caller must watch it.
     pub fn rely_on(&mut self, now: Time, node: NodeId) -> bool {
         self.relied_on.insert(node, now);
-        self.is_in_crowd && now >= self.wave_until && !self.is_in_doubt(node)
+        self.is_in_crowd && now >= self.suspended_until && !self.is_in_doubt(node)
     }
 
     pub fn relied_on(&self) -> impl Iterator<Item = NodeId> {
@@ -92,12 +89,17 @@ impl Trust {
         self.doubts.insert(node, now);
     }
 
-    pub fn on_loss(&mut self, now: Time) {
-        self.losses.truncate(NEIGHBOURS - 1);
-        self.losses.push_front(now);
-        if self.losses.get(NEIGHBOURS - 1).is_some_and(|&first| now - first <= LOSSES_ARE_ONE_WAVE_WITHIN) {
-            self.wave_until = now + WATCH_FOR;
-        }
+    /// Trusts nobody for long enough that each node which is relied on is asked, and not so long that any is asked twice.
+    pub fn suspend(&mut self, now: Time) {
+        self.suspended_until = now + LATE_AFTER;
+    }
+
+    pub fn set_shaken(&mut self, is_shaken: bool) {
+        self.is_shaken = is_shaken;
+    }
+
+    pub fn is_shaken(&self) -> bool {
+        self.is_shaken
     }
 
     pub fn on_round_trip(&mut self, node: NodeId) {
