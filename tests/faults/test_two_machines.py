@@ -130,7 +130,8 @@ def test_a_row_of_the_grid_that_lies_on_one_machine_keeps_its_second_copies_on_a
 
 @pytest.mark.disruptive
 def test_the_loss_of_a_large_machine_does_not_hide_a_small_one_from_the_repairs(fleet):
-    on_b, _, on_a = (add_nodes(fleet, fleet.network.add_host(), count) for count in (16, 1, 46))
+    # With over 64 nodes, co-holders are taken on trust.
+    on_b, _, on_a = (add_nodes(fleet, fleet.network.add_host(), count) for count in (16, 1, 49))
     with pytest.MonkeyPatch.context() as patch:
         for name in ("TREADLE_HOME", "TREADLE_KEY_FILE"):
             patch.setenv(name, fleet.remote_environment()[name])
