@@ -712,6 +712,10 @@ impl FailureDetector {
         self.nodes.get(&node).is_some_and(|node| node.is_late(now))
     }
 
+    pub(super) fn has_answered(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.has_answered)
+    }
+
     /// Returns whether the node has made a round trip with this one, and has not been late since.
     pub(super) fn is_answering(&self, now: Time, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.has_answered && !node.is_late(now))

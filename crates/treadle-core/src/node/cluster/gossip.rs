@@ -109,6 +109,10 @@ impl Gossip {
         self.chosen.union(&self.chosen_by).copied()
     }
 
+    pub fn is_chosen_by(&self, node: NodeId) -> bool {
+        self.chosen_by.contains(&node)
+    }
+
     pub fn add_neighbour(&mut self, ctx: &mut Context, node: NodeId) {
         self.choose(ctx, node, NodeToNode::AddNeighbour);
     }

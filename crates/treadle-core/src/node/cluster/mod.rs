@@ -836,7 +836,7 @@ impl Cluster {
         let standing =
             Standing { is_cluster_large: self.peers.uses_relays(), neighbours_answer: self.neighbours_answer(ctx) };
         let neighbours: Vec<NodeId> = self.gossip.neighbours().collect();
-        for node in self.witness.tick(ctx.now(), &mut self.peers, &neighbours, standing.neighbours_answer) {
+        for node in self.witness.tick(ctx.now(), &mut self.peers, &neighbours) {
             self.on_node_suspected(ctx, node);
         }
         let Peers { detector, dormancy, membership, .. } = &mut self.peers;
@@ -873,8 +873,10 @@ impl Cluster {
         answering >= late && (answering > 0 || given_up == 0)
     }
 
-    fn is_ward(&self, node: NodeId) -> bool {
-        self.witness.is_calling(node) || self.gossip.neighbours().any(|it| it == node)
+    /// A node in trouble goes on choosing neighbours, so one that it has chosen is its ward only once it has answered.
+    fn wards(&self) -> impl Iterator<Item = NodeId> {
+        let is_ward = |&node: &NodeId| self.gossip.is_chosen_by(node) || self.peers.detector.has_answered(node);
+        self.gossip.neighbours().filter(is_ward).chain(self.witness.called())
     }
 
     /// A node that hears none of its neighbours publishes no doubt, since that would arrive only when its own trouble is over.
@@ -884,7 +886,7 @@ impl Cluster {
         if is_news
             && self.peers.status(node).is_running()
             && self.peers.uses_relays()
-            && self.is_ward(node)
+            && self.wards().any(|ward| ward == node)
             && witness::is_in_touch(ctx.now(), &self.peers.detector, self.gossip.neighbours())
         {
             self.merge(ctx, self.peers.membership.next_doubt_about(node), None);
@@ -902,11 +904,13 @@ impl Cluster {
         }
     }
 
-    /// Lists a node that this one has given up on. `test_links` tries again if this node may not do so yet.
+    /// Lists a node that this one has given up on, if it is a ward or was lost with a ward's machine. `test_links` tries again if this node may not do so yet.
     fn list_as_silent(&mut self, ctx: &mut Context, node: NodeId) {
+        let is_in_doubt = self.peers.detector.trust.is_in_doubt(node);
+        let is_ward = self.wards().any(|ward| ward == node || (is_in_doubt && ward.machine() == node.machine()));
         if !self.peers.uses_relays()
             || !self.peers.status(node).is_running()
-            || self.witness.may_list(ctx.now(), &self.peers, node, self.is_ward(node))
+            || self.witness.may_list(ctx.now(), &self.peers, node, is_ward)
         {
             self.publish_silence(ctx, node);
         }

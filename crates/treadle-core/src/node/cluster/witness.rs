@@ -6,7 +6,8 @@
 //! looks silent, therefore accuses a handful at most.
 //!
 //! A node that is lost with its neighbours is nobody's ward, and those are at least three. So after three losses at once there is a
-//! *roll call*, in which each node calls the next three by id. No news, true or false, can make a node call more often than every
+//! *roll call*, in which each node calls the next three by id, and answers for those before the first that replies.
+//! No news, true or false, can make a node call more often than every
 //! [`CALL_THE_ROLL_AT_MOST_EVERY`]. A node that finds three of its own wards gone cannot count on the others to find the rest, so it
 //! asks all whom it relies on, once, and keeps what it learns to itself.
 
@@ -44,6 +45,10 @@ pub(super) fn is_in_touch(now: Time, detector: &FailureDetector, mut neighbours:
     neighbours.any(|node| detector.is_answering(now, node))
 }
 
+fn place_in_roll(peers: &Peers, node: NodeId) -> (bool, NodeId) {
+    (node < peers.membership.own().member.id, node)
+}
+
 impl Witness {
     pub fn on_loss(&mut self, now: Time, node: NodeId) {
         self.losses.retain(|&(earlier, at)| earlier != node && now - at <= LOSSES_ARE_ONE_WAVE_WITHIN);
@@ -52,55 +57,58 @@ impl Witness {
         self.is_roll_call_due |= self.losses.len() == NEIGHBOURS;
     }
 
+    pub fn called(&self) -> impl Iterator<Item = NodeId> {
+        self.called.keys().copied()
+    }
+
     pub fn is_calling(&self, node: NodeId) -> bool {
         self.called.contains_key(&node)
     }
 
-    /// Whether a node that has been given up on may be listed as silent. One that is in doubt has had another witness. One that
-    /// has just refuted a listing would refute each other node's in turn.
+    /// Whether a node that has been given up on may be listed as silent. One that has just refuted a listing would
+    /// refute each other node's in turn.
     pub fn may_list(&self, now: Time, peers: &Peers, node: NodeId, is_ward: bool) -> bool {
         let is_well = now - self.unwell_at >= SUSPECT_AFTER;
-        let is_sure = (is_well && (is_ward || peers.detector.trust.is_in_doubt(node)))
-            || now - peers.detector.last_known_good(now, node.into()) >= ANYBODY_LISTS_AFTER;
+        let is_sure =
+            (is_well && is_ward) || now - peers.detector.last_known_good(now, node.into()) >= ANYBODY_LISTS_AFTER;
         is_sure && !peers.membership.has_announced_itself_after(node, now.earlier_by(GIVE_UP_AFTER))
     }
 
-    /// Returns the nodes that it has just called, and that are suspect already.
-    pub fn tick(
-        &mut self,
-        now: Time,
-        peers: &mut Peers,
-        neighbours: &[NodeId],
-        neighbours_answer: bool,
-    ) -> Vec<NodeId> {
+    /// Returns the nodes that it has just called, and that are suspect already although nobody has doubted them.
+    pub fn tick(&mut self, now: Time, peers: &mut Peers, neighbours: &[NodeId]) -> Vec<NodeId> {
         let is_in_touch = is_in_touch(now, &peers.detector, neighbours.iter().copied());
         if !is_in_touch || peers.detector.is_lagging() {
             self.unwell_at = now;
         }
-        self.called.retain(|&node, at| peers.status(node).is_running() && peers.detector.is_silent_since(*at, node));
+        self.end_calls(peers);
         self.ask_all_if_wards_are_gone(now, &mut peers.detector, neighbours, is_in_touch);
         self.is_roll_call_due &= peers.uses_relays();
-        if self.is_roll_call_due && neighbours_answer && now >= self.next_roll_call_from {
+        if self.is_roll_call_due && is_in_touch && now >= self.next_roll_call_from {
             (self.is_roll_call_due, self.next_roll_call_from) = (false, now + CALL_THE_ROLL_AT_MOST_EVERY);
             return self.call_the_roll(now, peers);
         }
         Vec::new()
     }
 
+    /// The first node to answer takes over all that come after it.
+    fn end_calls(&mut self, peers: &Peers) {
+        self.called.retain(|&node, _| peers.status(node).is_running());
+        let answered = self.called.iter().filter(|&(&node, &at)| !peers.detector.is_silent_since(at, node));
+        if let Some(first) = answered.map(|(&node, _)| place_in_roll(peers, node)).min() {
+            self.called.retain(|&node, _| place_in_roll(peers, node) < first);
+        }
+    }
+
     /// A node that is in doubt is probably lost, and cannot call those after it. So it does not count towards the three.
     fn call_the_roll(&mut self, now: Time, peers: &mut Peers) -> Vec<NodeId> {
-        let me = peers.membership.own().member.id;
         let mut roll: Vec<NodeId> = peers.membership.others().filter(|&node| peers.status(node).is_running()).collect();
-        roll.sort_unstable_by_key(|&node| (node < me, node));
+        roll.sort_by_cached_key(|&node| place_in_roll(peers, node));
         let (mut left, mut suspects) = (NEIGHBOURS, Vec::new());
         for node in roll {
             let is_in_doubt = peers.detector.trust.is_in_doubt(node);
-            let is_suspect = peers.detector.health(node.into()) != Health::Healthy;
-            if !(is_in_doubt && is_suspect) {
-                peers.detector.ask_at_once(now, node);
-                self.called.insert(node, now);
-                suspects.extend(is_suspect.then_some(node));
-            }
+            suspects.extend((!is_in_doubt && peers.detector.health(node.into()) != Health::Healthy).then_some(node));
+            peers.detector.ask_at_once(now, node);
+            self.called.insert(node, now);
             left -= usize::from(!is_in_doubt);
             if left == 0 {
                 break;
