@@ -43,7 +43,7 @@ These were weighed on paper. Only the choice was built.
 | Probe every 3 s in a crowd | A third fewer probes, but only half a second would be left to recover from a partition of 10 s. |
 | Trust co-holders until they are listed as silent, with no new gossip | Repairs would be in time. But for 15 s each maker would find each lost sink by itself, while that batch held a place in flight. |
 | Let anybody publish a doubt | One overloaded node would have everybody look at everybody. |
-| A ring of watchers, or probes in rotation as in SWIM, for a node that is lost with its neighbours | A ring needs new links at each join, and a rotation gives no bound. |
+| A ring of watchers, or probes in rotation as in SWIM, for a node that is lost with its neighbours | A ring needs new links at each join, and a rotation gives no bound. A ring that exists only after a wave [came later](witnesses.md). |
 
 ## The choice
 
@@ -68,32 +68,23 @@ machines can delay by seconds. For the same reason, a stall before a link's firs
    A held acknowledgement can make a round trip seem 0.75 s newer than it is, and the latest deadline is 29 s.
 2. **A partition of two nodes.** The search for a relay begins at 8 s, and has 7 s for a dial and four rounds, which take 5.
 3. **Repairs.** A lost holder's neighbours list it as silent after 15 s. Each co-holder then watches it, if no doubt has come first, and repairs once it is suspect too, within 8 s.
-4. **A holder that is lost with all its neighbours,** of which it has at least three. After three losses within 4 s nobody is taken on trust, and
-   the holder is given up on 13 s later, at 29.5 s. This needs the survivors to see three of the losses. They do unless two nodes were all that joined the lost to the rest, which a random graph of this degree all but excludes.
-   The owner's node also watches every holder, so this case matters only if that is lost too.
+4. **A holder that is lost with all its neighbours,** of which it has at least three, is found by [a roll call](witnesses.md). This needs the survivors to see three of the losses. They do unless two nodes were all that
+   joined the lost to the rest, which a random graph of this degree all but excludes. The owner's node also watches every holder, so this case matters only if that is lost too.
 5. **A partition between two co-holders alone** is not noticed until one needs the other. It destroys no copy, so no repair is due.
-6. **A node that is cut off** finds most of its neighbours late after 1 s, and then pings all whom it awaits, as before. Three suspicions end its trust in the rest.
+6. **A node that is cut off** finds most of its neighbours late after 1 s, and then pings all whom it awaits, as before. It asks the rest once three neighbours have been silent for 12 s.
 7. **The 100 ms.** Heartbeats are answered on their own thread as before. A node now gets about 12 a second, and one from each peer when it is put in doubt.
 
 ## Wrong guesses
 
 - We took the detector's probes for the largest part. They were a twelfth, since any acknowledgement already stood in for one.
 - A peer in doubt was first given a second to answer before it counted as late. A dead relay then held up reads for 4.8 s, where a test allows 4.
-- A node whose neighbours were silent first watched all its co-holders at once. Overload looks the same, so we had it wait until it gave up on them. That [hid a lost machine](bugs/a-trusted-holder-hid-a-lost-machine.md), and three suspicions now suffice.
+- A node whose neighbours were silent first watched all its co-holders at once. Overload looks the same, so we had it wait until it gave up on them. That [hid a lost machine](bugs/a-trusted-holder-hid-a-lost-machine.md). Three suspicions then sufficed, which [spread overload](witnesses.md).
 - Neighbours that answered through a relay counted as answering. A nearly isolated node then waited 8 s before each search, and gave up on a healthy peer.
 - Watching only the doubted makes the sample of local health look like isolation after a wave. The trusted count as answering there.
 
 ## After a wave on 400 machines, it did not stay quiet
 
-A tenth of the machines vanished in one run of 5b1231aa. For the next 170 s the mean node sent about 900 packets a second with little data, and seven jobs never ended.
-
-- **Counted.** The median node gave up 59 times, where 43 machines were lost. 21 nodes dropped heartbeats, up to 26,508, which means a core loop that was stuck for over 2 s or a full socket.
-  One of them was 61% idle at the time. Single nodes gave up on as many as 778 peers. Living nodes were listed as silent 1,442 times, 355 different ones, in nearly every 10 s. Only 181 of those listings were of the 21.
-- **Inferred.** So a few stalled nodes accused healthy ones. Three listings within 4 s end *every* node's trust, whoever made them, and each node then probes all its co-holders. That would explain the packets, and it
-  adds to the stalls. Each listing can also change who is absent, which starts a newcomer's catching up afresh. None of the 40 replacements finished it.
-- **Not known:** what stalled those 21 nodes.
-
-The next steps are to find that out, to keep a node from listing others while its own neighbours do not answer, and to count a listing towards a wave only if it has not been refuted a second later.
+At 5b1231aa any three listings in 4 s ended every node's trust, and a few overloaded nodes listed hundreds. [Witnesses](witnesses.md) has the counts and the cure.
 
 ## What is left
 

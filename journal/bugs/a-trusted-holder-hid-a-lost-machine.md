@@ -12,11 +12,11 @@ We inferred it from the code. Survivors whose neighbours were mostly silent publ
 
 ## The fix
 
-A doubt covers all the nodes of its machine, and is published if any neighbour answers. Three suspicions within 4 s end a node's trust. A holder that is being asked does not count as a safe copy.
+A doubt covers all the nodes of its machine, and is published if any neighbour answers. A holder that is being asked does not count as a safe copy. Nor does any trusted holder while three of the node's [wards](../witnesses.md) are silent.
 
 ## The cost
 
-A node whose own network stalls probes all its co-holders.
+A node whose own network stalls reports its copies as unsafe meanwhile. If that lasts 12 s, it probes each co-holder once.
 
 ## The test
 
