@@ -7,9 +7,8 @@
 //!
 //! A node that is lost with its neighbours is nobody's ward, and those are at least three. So after three losses at once there is a
 //! *roll call*, in which each node calls the next three by id, and answers for those before the first that replies.
-//! No news, true or false, can make a node call more often than every
-//! [`CALL_THE_ROLL_AT_MOST_EVERY`]. A node that finds three of its own wards gone cannot count on the others to find the rest, so it
-//! asks all whom it relies on, once, and keeps what it learns to itself.
+//! No news, true or false, can make a node call more often than [`CALL_THE_ROLL_AT_MOST_EVERY`]. A node that finds three of its own
+//! wards gone cannot count on the others to find the rest, so it asks all whom it relies on, once, and keeps what it learns to itself.
 
 use std::collections::VecDeque;
 
@@ -101,7 +100,9 @@ impl Witness {
 
     /// A node that is in doubt is probably lost, and cannot call those after it. So it does not count towards the three.
     fn call_the_roll(&mut self, now: Time, peers: &mut Peers) -> Vec<NodeId> {
-        let mut roll: Vec<NodeId> = peers.membership.others().filter(|&node| peers.status(node).is_running()).collect();
+        let me = peers.membership.own().member.id;
+        let running = peers.membership.member_states().filter(|state| state.status.is_running());
+        let mut roll: Vec<NodeId> = running.map(|state| state.member.id).filter(|&node| node != me).collect();
         roll.sort_by_cached_key(|&node| place_in_roll(peers, node));
         let (mut left, mut suspects) = (NEIGHBOURS, Vec::new());
         for node in roll {
