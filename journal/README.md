@@ -127,7 +127,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [reservations](reservations.md) | A large task reserves CPUs as they come free. | No rival was built. Such a task used to starve. |
 | [node-sets](node-sets.md) | Many jobs that start together divide the cluster. Partly replaced. | The median of ten jobs takes 20 to 23 s, against 16 s on separate clusters. |
 | [background-packets](background-packets.md) | A node with many peers pings only its neighbours, and those that are overdue or in doubt. | 69 background packets a second, against 445. |
-| [witnesses](witnesses.md) | A node of a large cluster accuses only its few wards, and a wave starts a roll call of three. | Three overloaded nodes of 70 list 38 peers, against 134. |
+| [witnesses](witnesses.md) | A node of a large cluster accuses only its few wards, and a wave starts a roll call of three. | Overloaded nodes among 120 cause 86 listings a minute, against 729. |
 | [wide-stages](wide-stages.md) | A stage keeps to few links: its own home, or the grid beyond 128 nodes. | A machine of 400 sends 85 MiB/s, against 16 to 22. |
 | [large-stages](large-stages.md) | Stages of 32 GiB or more get disjoint homes by their sizes, beneath the small jobs. | The heavy night took 152 s, and did not finish with every stage on all nodes. |
 | [stage-maps](stage-maps.md) | The owner maps each stage's indices to nodes, from its first results. | The quarter night sends 1.02 times its data, against 1.9. |

@@ -45,7 +45,18 @@ take another round. That is likely only if most of the cluster is lost, and then
 
 ## The numbers
 
-NUMBERS
+These are 120 nodes in lockstep that all hold each other's stripes. A tenth vanish. From 40 s later, three at a time reach only a quarter of the others, for a minute. The model charges no CPU for a packet, so it shows the spreading and not the collapse.
+
+| | Before | Now |
+|---|---|---|
+| Listings by the overloaded nodes; by all others | 472; 257 | 73; 13 |
+| Background packets a second from a healthy node, in the worst 10 s of that minute; when calm | 145; 27 | 77; 27 |
+| Its probes and replies among those | 71 | 21 |
+| Its probes and replies a second in the first 20 s of the wave | 45 | 28 |
+| Peers suspected by a node whose network stalls for 9 s | 126 | 53 |
+
+The old figures grow with the cluster. Of the new, only the packets for each node that is really lost do. On 400 machines, a night with a tenth lost dropped 456 heartbeats where it had dropped 114,000, but that run had the cures for the overload too,
+and an earlier form of these rules.
 
 ## What failed
 
