@@ -84,7 +84,7 @@ machines can delay by seconds. For the same reason, a stall before a link's firs
 
 ## After a wave on 400 machines, it did not stay quiet
 
-At 5b1231aa any three listings in 4 s ended every node's trust, and a few overloaded nodes listed hundreds. [Witnesses](witnesses.md) has the counts and the cure.
+At 5b1231aa any three listings in 4 s ended every node's trust, and a few overloaded nodes listed hundreds. [Witnesses](witnesses.md) has the counts and the cure. [Catching up](catching-up.md) says what overloaded them.
 
 ## What is left
 
