@@ -62,7 +62,16 @@ A small job of 0.1 s ran beside each. Its median was 2 to 5 times that beside th
 
 On 400 real machines, no job of the heavy night or of the stormy night reported a wait, which it does after 2 s. Neither was timed without admission alone.
 
-In the simulator, 261 nights of six to nine growing jobs ended with none failed and none stuck. Half of them lost one machine of ten.
+With windows, at 4c915fa6's rules, one run each on the same busy seven cores gave these. All eight jobs were right in each, and the limit of 3 for small jobs is still missed.
+
+| Night | Seconds | The small job, over its time alone: median, and 95th percentile |
+|---|---|---|
+| With room for all | 13.3 | 8.3, 14 |
+| Overfull | 10.1 | 4.3, 6.9 |
+| Overfull, with chains | 16.2 | 3.9, 9.6 |
+| The same, with one node killed | 30.6 | 3.6, 147 (11 s, not traced) |
+
+Before windows, in the simulator, 261 nights of six to nine growing jobs ended with none failed and none stuck. Half of them lost one machine of ten.
 
 ## The price
 
@@ -101,6 +110,10 @@ The simulated disks have no real limit, so only the lockstep nights show that no
 
 - A task of the sample had been given a ref to a held task of its own stage, and waited for it. The refusal waited for the sample (8 seeds of 300). It now does so for a stated time.
 - A verdict crossed the withdrawal of its claim. The owner then held its tasks, with no claim for its node to rule on (1 seed).
+
+After those fixes the first 300 pass. **Three of the next 400 fail, and are open:** 17000000302, 17000000394 and 17000000405. In each, a stuck job's bytes fell a little while no program
+ran, which restarted its 3 minutes, so the refusal was late. We have not traced what was freed. The likely cure is to restart that time in `RoomGate::activity` only for a fall of about a result's size.
+Of 300 ordinary seeds, one reaches a wait.
 
 ## Wrong guesses
 
