@@ -59,7 +59,8 @@ A node that goes from suspect to given up on still causes a full scan, which cat
 
 It took 6.5, 5.4 and 4.3 s, where b26e5de2 had taken 3.2 to 4.1 s on another set. We looked for a wait. In all three runs the driver's machine had no idle time while the maps were
 sent, and the other machines were idle for a quarter to over half of it, with nothing queued. The driver had 40% of its core, and its node and the kernel had most of the rest.
-So that machine set the pace. The build was `quick`, and the two versions have not run on one set.
+So that machine set the pace. The build was `quick`, and the two versions have not run on one set. Nor have they on one machine, where a `quick` build took 2.8 times its floor embedded, and a release build of b26e5de2 2.0 to 2.5.
+An embedded job uses no outbox and no stage map. To go on, build both with one profile, and run `python bench/main_job.py embedded nodes_32` in turn.
 
 ## Wrong guesses
 
