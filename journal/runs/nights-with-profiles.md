@@ -25,3 +25,5 @@ The same code took 148 s on [an earlier set](where-the-time-goes.md), where it h
 - **The resumed driver's machine is the next limit.** On B it sent 2,500 to 3,000 packets a second from 74 to 100 s. The driver had a tenth of the core, moved four times, and took in almost no result for 35 s. We do not know what those packets were.
 - A lost sink's readers, and those of indices that moved, fetch most of their inputs. They were 12% of the largest job's readers on B, and took twice as long as all the others.
 - A single late map held up a whole job for 20 s, and a single reader another for over 27 s. Neither was traced.
+
+The last questions for 400 machines: with all the cures, how long do the heavy and stormy nights take, do the brief's three storms hold, and do 1,200 nodes form?
