@@ -31,7 +31,7 @@ Only the last row of each group was built. The others were weighed on paper.
 
 ## The choice
 
-The sizes are in [the promises](../docs/promises.md#what-cannot-be-computed-again), and the three phases of a cut are in `owner/tasks/lineage_budget.rs`.
+The sizes are in [the promises](../docs/promises.md#budgets-for-lineage), and the three phases of a cut are in `owner/tasks/lineage_budget.rs`.
 Half of the stores' size means that the two replicas of what is kept would just fill the stores. The other shares are judgements, and were not tuned.
 
 The budget of the stores does not shrink when nodes die, since that is when the lineage is needed. Each process has its own, so a job
