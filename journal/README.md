@@ -174,7 +174,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [submission-queue](submission-queue.md) | Submitting a task does not take the owner's lock. | At least 272,000 tasks a second, against at most 178,000. |
 | [node-task-table](node-task-table.md) | A node's table of tasks is laid out for the CPU cache. | The node's CPU time fell from at least 1.78 s to at most 1.14 s. |
 | [pinning-long-lists](pinning-long-lists.md) | A long list of refs pins whole records. | The driver's CPU time fell from 3.7 to 2.2 s. |
-| [shuffle-of-puts](shuffle-of-puts.md) | Small puts share blocks and long runs, and equal lists of refs share pins. | The form still takes 1.75 times as long as the plain one, against a limit of 1.5. |
+| [shuffle-of-puts](shuffle-of-puts.md) | Small puts share blocks and long runs, and equal lists of refs share pins. | The form still takes 2.1 to 2.3 times as long as the plain one, against a limit of 1.4. |
 | [waiting-one-at-a-time](waiting-one-at-a-time.md) | `wait` checks only what is new in its list. | A loop over 100,000 refs takes 2.7 times as long as copying its lists, against 28. |
 | [short-shuffles](short-shuffles.md) | A round of a short shuffle waits for the driver and for each piece's CPU time, and for no timer. | Not cured: a reducer with an input of its own doubles the driver's time. |
 | [inbound-priority](inbound-priority.md) | Reads overtake an owner's backlog of messages. | Small gets take about 180 ms in a flood, and used to take seconds. |

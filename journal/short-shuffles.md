@@ -18,6 +18,18 @@ These are single runs of 20 rounds of `bench/pagerank.py`, with the `quick` prof
 | Seven nodes | 4.4, 2.1 | 4.7, 2.2 |
 | The same, with `--pieces-only` | 3.4, 1.1 | 3.1, 1.1 |
 
+These are the hundred rounds, in three runs of each version in turn, with the `quick` profile, on a quiet machine of 32 cores. Every answer was right.
+**The driver is busy nearly throughout,** and the job's own Python takes 0.3 to 0.5 s, so this job takes about 35 times its floor there.
+
+| Seconds | b26e5de2 | 44d7a1cd | The driver's CPU seconds, at 44d7a1cd |
+|---|---|---|---|
+| One node | 12.3, 11.4, 11.4 | 12.1, 12.5, 11.7 | 10.4 to 11.3 |
+| 32 nodes | 12.6, 13.4, 13.4 | 12.2, 11.8, 12.9 | 11.7 to 12.2 |
+| The same, with `--stepwise` | 12.3, 12.4, 12.3 | 11.6, 14.6, 12.8 | 10.3 to 11.0 |
+| The same, with `--pieces-only` | 8.8, 9.0, 9.4 | 7.7, 9.8, 11.7 | 5.2 to 6.1 |
+
+The medians are within 9% either way. The host took far more CPU time from the new version's last two runs than from any other.
+
 To look for timers, tasks that do nothing else reported their times, and the driver read each round before it submitted the next. Each cell has the medians of two runs on seven nodes.
 
 | Milliseconds for a round | b26e5de2 | Now | Now, from the last map's start to the first reducer's |
@@ -39,7 +51,7 @@ The two runs of one version differ as much as the versions do. No round of the t
 
 ## The options
 
-- **Give a task one shared list and a few inputs of its own.** `--pieces-only` shows the gain: half of the driver's time, and a third of the job's. It is not built, since
+- **Give a task one shared list and a few inputs of its own.** `--pieces-only` shows the gain: half of the driver's time, and a fifth to two fifths of the job's. It is not built, since
   a task's inputs are one list in the protocol, the lineage, recovery, resumption and the node's reader.
 - **Take the change in a separate task,** so that the reducers have only their pieces. A program can do that today.
 

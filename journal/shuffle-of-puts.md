@@ -3,8 +3,8 @@
 ## The problem
 
 In `bench/shuffle.py --form puts`, each map calls `put` on its pieces and returns their refs, and each reducer is passed a list
-of refs. On one machine with 32 nodes, this form should take at most 1.5 times as long as the plain form. **It takes 1.75
-times as long, so the limit is missed.**
+of refs. On one machine with 32 nodes, this form should take at most 1.5 times as long as the plain form. **It takes about
+twice as long, so the limit is missed.**
 
 We sampled every process with `perf`, and split the samples at the moment when the driver has all its refs. These are CPU
 seconds for 2,000 x 2,000, from one run of each form on a busy machine, before the changes below.
@@ -85,6 +85,17 @@ The simulator's programs seldom fill a run, even with scaled sizes. So we also r
 
 **What remains of the gap is flat.** At 1,400 x 1,400 on one node of seven cores, the puts took 38 s of CPU against 25. The extension had 6 s of the difference,
 `malloc` and copies 3, and the interpreter and the node's own code 1.5 each. No function of Treadle's had 2% of the samples.
+
+## Old against new
+
+These are three runs of each version in turn, with the `quick` profile, on a quiet machine of 32 cores. Every answer was right.
+**The cliff is gone, but the limit, which is now 1.4, is missed everywhere.** The gain on four cores is from keeping fewer stored values, since no map fills a run.
+
+| Seconds | Plain, b26e5de2 | Puts, b26e5de2 | Plain, 44d7a1cd | Puts, 44d7a1cd | The medians' ratio |
+|---|---|---|---|---|---|
+| 1,400 x 1,400 on one node of four cores | 9.6, 4.4, 5.4 | 93.8, 68.2, 66.1 | 4.3, 4.4, 4.0 | 9.5, 8.5, 9.1 | 12.7, now **2.1** |
+| 2,000 x 2,000 on one node of 32 | 2.8, 2.4, 2.5 | 7.6, 6.2, 4.8 | 2.4, 2.3, 2.4 | 4.5, 5.0, 5.3 | 2.5, now **2.1** |
+| The same on 32 nodes | 3.2, 3.3, 3.4 | 6.1, 6.5, 6.1 | 2.7, 2.8, 3.3 | 5.9, 6.3, 7.4 | 1.9, now **2.3** |
 
 ## Wrong guesses
 

@@ -21,6 +21,9 @@ loop's CPU time over that of copying.
 
 The last row's floor for a refilled list is a real loop. In the others it is three times the plain loop.
 
+In three runs of each version in turn, with the `quick` profile, on a quiet machine of 32 cores, 30,000 ready refs took 20.5, 16.8 and 17.4 s at b26e5de2,
+and 1.40, 1.43 and 1.47 s at 44d7a1cd. That is 2.1 times the copying, against 24 to 29.
+
 Three designs were turned down without being built:
 
 - **Trust a list that `wait` has returned.** A program may change it, and Python does not say so.
