@@ -61,7 +61,7 @@ machines can delay by seconds. For the same reason, a stall before a link's firs
 
 ## The proof
 
-`timing.rs` checks each sum, and `lockstep/crowds.rs` runs each case. The seeded simulator makes crowds of four peers in the plans that have a grid.
+`protocol/timing` checks each sum, and `lockstep/crowds.rs` runs each case. The seeded simulator makes crowds of four peers in the plans that have a grid.
 
 1. **Waiters.** Whatever a process waits for is still probed every 2 s, over the route that messages take, and given up on 15 s after its last
    round trip. Only a round trip counts. So one-way partitions, and those that no neighbour sees, are found as before, and no deadline depends on gossip.

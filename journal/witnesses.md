@@ -40,7 +40,7 @@ These rules hold in a cluster of over 64 nodes (`witness.rs`). Giving up, and so
 
 No gossip can cause the last, and the roll call costs three probes however large the cluster is. So no loop is left through which one node's trouble grows with the cluster.
 
-The hidden holder is found sooner than before, because doubts start the search and listings need not. `timing.rs` has the sums. Where several hidden holders follow each other in the roll, each three
+The hidden holder is found sooner than before, because doubts start the search and listings need not. `protocol/timing` has the sums. Where several hidden holders follow each other in the roll, each three
 take another round. That is likely only if most of the cluster is lost, and then nearly every survivor has three silent wards.
 
 ## The numbers

@@ -20,14 +20,14 @@ use treadle_core::protocol::link_quality::DriverLinkSample;
 
 use crate::discovery::{AUTO, DiscoveryError, Home, Target};
 use crate::error::{Error, Result};
-use crate::framing::{DepositId, FrameReader, FrameWriter, LOOK_FOR_ROOM_EVERY, Received, WithoutDescriptors};
+use crate::framing::{DepositId, FrameReader, FrameWriter, Received, WithoutDescriptors};
 use crate::handshake::{Hello, Welcome};
 use crate::key::ClusterKey;
 use crate::memory::{Buffer, SharedArena};
+use crate::timing::{FIRST_TRY_OF_LOCAL_NODE, LOOK_FOR_ROOM_EVERY};
 use crate::{blocking, bridge, socket};
 
-/// For the address "auto", each node gets this long at first, and this many others are tried.
-const FIRST_TRY: Duration = Duration::from_secs(2);
+/// For the address "auto", this many other nodes are tried.
 const OTHER_LOCAL_NODES: usize = 3;
 
 #[derive(Debug)]
@@ -67,13 +67,14 @@ pub fn connect(
 /// Connects to the latest node on this machine, or to another node of its cluster here if the latest does not answer.
 fn connect_to_any_local(latest: &Target, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
     let socket = latest.socket.as_deref().ok_or(DiscoveryError::NoCluster)?;
-    match connect_unix(socket, key, hello.clone(), timeout.min(FIRST_TRY)) {
+    match connect_unix(socket, key, hello.clone(), timeout.min(FIRST_TRY_OF_LOCAL_NODE)) {
         Err(error) if !error.is_mismatch() => {}
         answered => return answered,
     }
     let others = Home::open()?.live()?.into_iter().filter(|entry| !entry.embedded && entry.socket != socket);
     let mut others = others.filter(|entry| key.is_in(&entry.key_file)).take(OTHER_LOCAL_NODES);
-    let other = others.find_map(|entry| connect_unix(&entry.socket, key, hello.clone(), timeout.min(FIRST_TRY)).ok());
+    let other = others
+        .find_map(|entry| connect_unix(&entry.socket, key, hello.clone(), timeout.min(FIRST_TRY_OF_LOCAL_NODE)).ok());
     other.map_or_else(|| connect_unix(socket, key, hello, timeout), Ok)
 }
 

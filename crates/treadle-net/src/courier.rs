@@ -21,11 +21,7 @@ use crate::handshake::Hello;
 use crate::key::ClusterKey;
 use crate::loss_notices;
 use crate::system::now;
-
-/// A node waits this long for a report to be copied before it answers.
-pub const TIME_TO_COPY: Duration = Duration::from_secs(1);
-const PAUSE_AFTER_ROUND: Duration = Duration::from_millis(200);
-const PAUSE_AFTER_LATE_ROUND: Duration = Duration::from_secs(2);
+use crate::timing::{PAUSE_AFTER_COURIER_ROUND, PAUSE_AFTER_LATE_COURIER_ROUND, TIME_TO_COPY_REPORT};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Courier {
@@ -103,7 +99,7 @@ impl Courier {
             }
             (routes, time_limit) = (Box::new(to_try_again.into_iter()), GIVE_UP_AFTER.min(2 * time_limit));
             let is_late = began_at.elapsed() > GIVE_UP_AFTER;
-            thread::sleep(if is_late { PAUSE_AFTER_LATE_ROUND } else { PAUSE_AFTER_ROUND });
+            thread::sleep(if is_late { PAUSE_AFTER_LATE_COURIER_ROUND } else { PAUSE_AFTER_COURIER_ROUND });
         }
     }
 
@@ -115,6 +111,6 @@ impl Courier {
             Some(connected) => connected?,
         };
         self.report.delay = now() - self.made_at;
-        connection.request(&self.report, time_limit + TIME_TO_COPY)
+        connection.request(&self.report, time_limit + TIME_TO_COPY_REPORT)
     }
 }

@@ -24,6 +24,7 @@ pub mod memory_limits;
 mod socket;
 mod spin;
 mod system;
+pub mod timing;
 mod tls;
 pub mod token;
 pub mod trust;

@@ -17,13 +17,12 @@ use tokio::time::timeout;
 use treadle_core::protocol::timing::{LONGEST_RETRANSMISSION_TIMEOUT, UNACKNOWLEDGED_LIMIT};
 
 use crate::error::{Error, Result};
+use crate::timing::HEAD_START_OF_A_DIAL;
 
 const BUFFER_BYTES: usize = 4 << 20;
 /// The kernel doubles this. A link of 1 Mbit/s carries that much in 8.4 s, which is well before its driver gives up on a round trip.
 const SHORT_BUFFER_BYTES: usize = 512 << 10;
 const BACKLOG: u32 = 4096;
-/// A handshake takes this long only with a node that is in trouble or very far away.
-const HEAD_START: Duration = Duration::from_secs(1);
 
 /// Setting a TCP buffer's size turns off the kernel's own tuning, so it is done only where the whole size is granted.
 static LARGEST_BUFFER_ALLOWED: LazyLock<usize> = LazyLock::new(|| {
@@ -113,8 +112,11 @@ pub(crate) async fn first_to_answer<T, F: Future<Output = Result<T>>>(
     let mut failure = unreachable(name, io::Error::other("the name has no address"));
     loop {
         running.extend(untried.next().map(&handshake));
-        let ended =
-            if untried.len() == 0 { Ok(running.next().await) } else { timeout(HEAD_START, running.next()).await };
+        let ended = if untried.len() == 0 {
+            Ok(running.next().await)
+        } else {
+            timeout(HEAD_START_OF_A_DIAL, running.next()).await
+        };
         match ended {
             Ok(Some(Ok(answer))) => return Ok(answer),
             // A wrong key or version says more about what to do than another address's silence.

@@ -5,16 +5,12 @@
 use std::fs;
 use std::io::Read;
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use treadle_core::protocol::time::Time;
 
-const LONGEST_SPIN: Duration = Duration::from_micros(250);
-/// A wait shorter than this counts as brief. The limit is longer than a spin, because an exchange is slower while all
-/// its threads still sleep.
-const BRIEF_WAIT: Duration = Duration::from_millis(1);
+use crate::timing::{BRIEF_WAIT, LONGEST_SPIN, LOOK_AT_LOAD_EVERY};
+
 const BRIEF_WAITS_IN_A_ROW: u8 = 4;
-const LOOK_AT_LOAD_EVERY: Duration = Duration::from_millis(5);
 
 /// Decides whether one waiter should spin. A waiter spins only after several brief waits in a row, and only while the
 /// machine has idle cores.

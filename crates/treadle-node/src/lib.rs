@@ -10,3 +10,4 @@ pub mod overview;
 pub mod processes;
 pub mod profile_view;
 pub mod run_view;
+pub mod timing;

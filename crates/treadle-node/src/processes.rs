@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use procfs::process::FDTarget;
 use rustix::process::{Pid, Signal, kill_process};
 
-const POLL: Duration = Duration::from_millis(2);
+use crate::timing::POLL_PROCESSES_EVERY;
 
 /// The kernel reuses process ids, so a process is identified by its id and the time at which it started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +91,7 @@ pub fn end(mut processes: Vec<Process>, signal: Signal, time_limit: Duration) ->
     let deadline = Instant::now() + time_limit;
     while let Some(last) = processes.last().filter(|_| Instant::now() < deadline) {
         if last.is_running() {
-            sleep(POLL);
+            sleep(POLL_PROCESSES_EVERY);
         } else {
             processes.pop();
         }

@@ -6,13 +6,12 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
 
-/// An event loop that runs no callback for this long is taken to be blocked.
-const LONGEST_DEFERRAL: Duration = Duration::from_millis(1500);
+use crate::timing::LONGEST_CANCEL_DEFERRAL;
 
 /// The cancellation flags of one task. The task shares them with whichever thread learns that it is cancelled.
 #[derive(Debug, Default)]
@@ -62,7 +61,7 @@ impl Cancellation {
 
     /// Whether the signal handler may still leave the interruption to an event loop.
     pub fn take_deferral(&self) -> bool {
-        self.deferred_at.get_or_init(Instant::now).elapsed() < LONGEST_DEFERRAL
+        self.deferred_at.get_or_init(Instant::now).elapsed() < LONGEST_CANCEL_DEFERRAL
     }
 
     /// The interruption, for native code that has seen the request before the signal's handler has. That handler would

@@ -8,11 +8,10 @@ use std::{fs, mem, ptr};
 use pyo3::prelude::*;
 
 use crate::sync::lock;
+use crate::timing::LEAST_TIME_TO_OPEN;
 
 /// It is quicker to list a larger table than to ask about each of its numbers.
 const LARGEST_POLLED_TABLE: usize = 512;
-/// No system call makes a descriptor in less.
-const LEAST_TIME_TO_OPEN: Duration = Duration::from_nanos(200);
 const READY: libc::c_short = libc::POLLIN | libc::POLLOUT;
 
 static OWN: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::time::Duration;
 use std::{fs, mem, process, ptr, thread};
 
 use pyo3::prelude::*;
@@ -16,8 +15,8 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 use treadle_core::protocol::timing::SUSPECT_AFTER;
 
 use crate::threads;
+use crate::timing::LOOK_AT_HALTED_THREADS_EVERY;
 
-const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// This is the highest bit that is set in a mark.
 const MARKED_BIT: u32 = 62;
 const SYSTEM_LIBRARIES: [&str; 8] = ["libc.", "libc-", "libm.", "libm-", "ld-", "libgcc_s", "libpthread", "[vdso]"];
@@ -69,7 +68,7 @@ fn stop_by_force() {
             // SAFETY: this only sends a signal, to a thread of this process if there still is one with that id.
             unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), id, libc::SIGURG) };
         }
-        thread::sleep(LOOK_EVERY);
+        thread::sleep(LOOK_AT_HALTED_THREADS_EVERY);
     }
 }
 

@@ -16,7 +16,7 @@
 //! | `refs` | `ObjectRef` |
 //! | `session` | The owner and its link to the node, shared by all of the process's threads |
 //! | `cancellation`, `clock`, `hooks`, `own_code` | Interrupting a task; time and alarms; calling back into Python; noticing changed code |
-//! | `convert`, `current_folder`, `interpreter`, `sync`, `threads` | Small helpers with no state of the session |
+//! | `convert`, `current_folder`, `interpreter`, `sync`, `threads`, `timing` | Small helpers with no state of the session |
 
 mod calls;
 mod cancellation;
@@ -35,6 +35,7 @@ mod refs;
 mod session;
 mod sync;
 mod threads;
+mod timing;
 mod values;
 mod worker;
 

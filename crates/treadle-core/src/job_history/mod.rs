@@ -16,6 +16,6 @@ mod table;
 
 pub use self::clock::Stamp;
 pub use self::record::{JobRecord, JobState, Life, Version};
-pub use self::recorder::{CHECKPOINT_EVERY, Milestone, Query, Recorder};
+pub use self::recorder::{Milestone, Query, Recorder};
 pub use self::replicas::{REPLICAS, choose_replicas};
 pub use self::table::Table;

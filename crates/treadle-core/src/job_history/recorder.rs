@@ -2,12 +2,11 @@
 //! writing.
 //!
 //! A record enters the table at once when its job starts or changes state. A change of progress or output waits for the
-//! next checkpoint, so a busy job costs the replicas one write in each [`CHECKPOINT_EVERY`]. Every `now_ms` is the time
+//! next checkpoint, so a busy job costs the replicas one write in each `CHECKPOINT_HISTORY_EVERY`. Every `now_ms` is the time
 //! of day, in milliseconds since 1970.
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,15 +18,11 @@ use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::output_tail::KEPT_OUTPUT_BYTES;
 use crate::protocol::progress::FailureGroup;
 use crate::protocol::time::Time;
+use crate::protocol::timing::{EXIT_STATUS_DUE_MS, REFRESH_JOB_EVERY_MS};
 use crate::{Map, Set};
 
-pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
-/// A running job that has nothing new to report is published this often, which keeps its `last_seen_ms` roughly right.
-const REFRESH_EVERY_MS: u64 = 60_000;
 const DRIVER_CRASHED: &str = "The driver's process ended without shutting down. It was killed, or it crashed.";
 const DRIVER_VANISHED: &str = "The job has ended, but its driver never said how.";
-/// A job whose driver has shut down is listed as lost if the exit status has not followed within this time.
-const EXIT_STATUS_DUE_MS: u64 = 15_000;
 
 /// Selects records from the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -258,7 +253,7 @@ impl Recorder {
                 }
                 continue;
             }
-            let is_stale = state == JobState::Running && now_ms.abs_diff(record.last_seen_ms) >= REFRESH_EVERY_MS;
+            let is_stale = state == JobState::Running && now_ms.abs_diff(record.last_seen_ms) >= REFRESH_JOB_EVERY_MS;
             if state != record.state || is_stale {
                 self.change(now_ms, job, state, |_| {});
             }
@@ -315,6 +310,8 @@ impl Recorder {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::protocol::ids::OwnerId;
     use crate::protocol::output_tail::OutputTail;

@@ -11,10 +11,10 @@
 //! memory give way to it, and new replicas are refused once it has taken nearly all of the budget.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use crate::protocol::message::RESERVE_FROM_BYTES;
 use crate::protocol::time::Time;
+use crate::protocol::timing::{MEMORY_SAMPLE_FRESH_FOR, WAIT_FOR_MEMORY_FOR};
 
 /// This much is never given out. It is for the data that is too small to need a reservation.
 const MARGIN_BYTES: u64 = 32 << 20;
@@ -23,10 +23,6 @@ const SPILL_BELOW_BYTES: u64 = 128 << 20;
 /// The node's own upkeep takes no more than this fraction of the memory at once, which is the workers' margin. Workers may
 /// have grown since the sample, and a load cannot be taken back, so a larger one could cost an actor its life.
 const UPKEEP_DIVISOR: u64 = 16;
-/// A node that has work is sampled more often than this. An older sample is too old to base a reservation on.
-const FRESH_FOR: Duration = Duration::from_secs(2);
-/// A request is refused when it has waited this long, unless the store is still spilling.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoryGauge {
@@ -74,7 +70,7 @@ impl MemoryGauge {
         self.reservations.retain(|bytes| bytes.strong_count() > 0);
         let reserved = self.reservations.iter().filter_map(Weak::upgrade).map(|bytes| *bytes).sum();
         self.reading = Some(Reading { limit, available: available.saturating_sub(reserved), taken_at: now });
-        self.wanted.take_if(|(_, asked_at)| now - *asked_at >= FRESH_FOR);
+        self.wanted.take_if(|(_, asked_at)| now - *asked_at >= MEMORY_SAMPLE_FRESH_FOR);
         self.has_been_asked = false;
     }
 
@@ -107,7 +103,7 @@ impl MemoryGauge {
         match &self.reading {
             None => return Room::Reserved(Reservation { _bytes: Arc::new(bytes) }),
             Some(reading) if bytes + MARGIN_BYTES > reading.limit => return Room::Refused,
-            Some(reading) if now - reading.taken_at >= FRESH_FOR => return Room::NotYet,
+            Some(reading) if now - reading.taken_at >= MEMORY_SAMPLE_FRESH_FOR => return Room::NotYet,
             Some(_) => {}
         }
         if self.try_to_keep(bytes) {
@@ -116,7 +112,7 @@ impl MemoryGauge {
             return Room::Reserved(Reservation { _bytes: bytes });
         }
         self.want(now, bytes);
-        if now - waiting_since >= PATIENCE && !self.is_store_spilling { Room::Refused } else { Room::NotYet }
+        if now - waiting_since >= WAIT_FOR_MEMORY_FOR && !self.is_store_spilling { Room::Refused } else { Room::NotYet }
     }
 
     /// Has the store make room for this many bytes, for a moment.
@@ -196,7 +192,7 @@ mod tests {
 
     #[test]
     fn what_can_never_fit_is_refused_at_once_and_the_rest_when_spilling_has_not_helped() {
-        let (mut gauge, later) = (gauge_with(100 * MIB), Time(0) + PATIENCE);
+        let (mut gauge, later) = (gauge_with(100 * MIB), Time(0) + WAIT_FOR_MEMORY_FOR);
         assert!(matches!(gauge.reserve(Time(0), 700 * MIB, Time(0)), Room::Refused));
         gauge.on_sample(later, 512 * MIB, 100 * MIB);
         gauge.set_store_spilling(true);
@@ -215,6 +211,9 @@ mod tests {
     #[test]
     fn an_old_sample_is_not_relied_on() {
         let mut gauge = gauge_with(500 * MIB);
-        assert!(matches!(gauge.reserve(Time(0) + FRESH_FOR, 20 * MIB, Time(0)), Room::NotYet) && gauge.needs_sample());
+        assert!(
+            matches!(gauge.reserve(Time(0) + MEMORY_SAMPLE_FRESH_FOR, 20 * MIB, Time(0)), Room::NotYet)
+                && gauge.needs_sample()
+        );
     }
 }

@@ -12,14 +12,11 @@ use std::time::Duration;
 use super::Node;
 use crate::BUDGET;
 use crate::protocol::time::Time;
-use crate::protocol::timing::TICK;
+use crate::protocol::timing::{IDLE_SLEEP, TICK};
 use crate::steps::steps;
 
 /// The rare periodic steps run once in this many ticks.
 const TICKS_PER_MINUTE: u64 = 240;
-/// Waking up is nearly all that an idle node costs. An idle node sleeps a little longer than a heartbeat interval, so
-/// that it ticks when the answers to its heartbeats have woken it anyway.
-const IDLE_SLEEP: Duration = Duration::from_millis(580);
 
 steps! {
     /// Work that is put off until the poll, so that one pass serves a whole batch of events.

@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
+use crate::protocol::timing::CONGESTED_FROM_QUEUEING;
+
 /// A link is lossy only if it retransmits at least one segment in this many.
 const LOSSY_FROM_ONE_IN: u32 = 6;
 /// With fewer segments than this in a round trip, TCP cannot repair a loss without waiting for a timer.
 const COLLAPSED_WINDOW_SEGMENTS: u32 = 4;
 /// Where round trips are very short, even so few segments can make a link that is faster than this.
 const SLOW_BELOW_BYTES_PER_SECOND: f64 = 2e6;
-/// Packets that wait this long in a queue show that the link is full, and that this is why others are dropped.
-const CONGESTED_FROM_QUEUEING: Duration = Duration::from_millis(25);
 /// It takes this many samples of a link that may be congested to say as much as one sample of another link.
 const CONGESTED_SAMPLES_PER_SAMPLE: u32 = 4;
 

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::timing::LONGEST_CLOCK_STEP;
+
 /// Microseconds on this machine's `CLOCK_BOOTTIME`. A time is never compared with a time from another machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time(pub u64);
@@ -40,16 +42,12 @@ pub(crate) struct RunningClock {
 }
 
 impl RunningClock {
-    /// The most that one reading can advance the clock. It is longer than any gap between two turns of a state machine
-    /// that is waiting for something.
-    const LONGEST_STEP: Duration = Duration::from_millis(600);
-
     pub fn new(now: Time) -> Self {
         Self { last_seen: now, running: now }
     }
 
     pub fn advance(&mut self, now: Time) -> Time {
-        self.running = self.running + (now - self.last_seen).min(Self::LONGEST_STEP);
+        self.running = self.running + (now - self.last_seen).min(LONGEST_CLOCK_STEP);
         self.last_seen = self.last_seen.max(now);
         self.running
     }

@@ -22,7 +22,6 @@ mod unix;
 mod writer;
 
 use std::cell::RefCell;
-use std::time::Duration;
 
 pub use deposit::DepositId;
 pub(crate) use deposit::Deposits;
@@ -48,8 +47,6 @@ const MOST_ATTACHMENTS: usize = 1 << 24;
 const LONGEST_ATTACHMENT: u64 = 1 << 38;
 /// The writer never sends more descriptors than this ahead of their attachment headers.
 const MOST_DESCRIPTORS: usize = 64;
-/// A sender that is not reading gets no receipts, so a writer that has no room for a step also looks again this often.
-pub(crate) const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(20);
 
 /// How much of the bytes that were waiting in a socket one read took.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

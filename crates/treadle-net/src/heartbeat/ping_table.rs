@@ -13,9 +13,8 @@ use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_STALE_AFTER, heartbeat_interval};
 
 use super::Metrics;
+use crate::timing::GATHER_HEARTBEATS_FOR;
 
-/// Answers wait this long for the rest of their round, so that the core loop is woken once for all of them.
-const GATHER_FOR: Duration = Duration::from_millis(50);
 /// The latest pings of this many nodes are remembered, which is far more than ever watch one node at a time.
 const MOST_PINGERS: usize = 1 << 16;
 /// A node that watches no more than this many pings them all, since answers that come together wake its core loop only once.
@@ -107,7 +106,7 @@ impl PingTable {
         self.next_round = due + interval;
         for (&node, watched) in self.watched.iter_mut().filter(|(_, watched)| watched.last_pinged < due) {
             // If the node stops pinging, the next round's answer must still come before the node seems late.
-            let is_vouched_for = watched.vouched_at.is_some_and(|at| now - at < interval - 2 * GATHER_FOR);
+            let is_vouched_for = watched.vouched_at.is_some_and(|at| now - at < interval - 2 * GATHER_HEARTBEATS_FOR);
             if is_vouched_for && self.next_round - watched.last_answered < interval * VOUCHES_FOR_ROUNDS {
                 continue;
             }
@@ -150,7 +149,7 @@ impl PingTable {
         {
             watched.vouched_at = Some(now);
             self.answered.push((node, round_trip));
-            self.report_by.get_or_insert(now + GATHER_FOR);
+            self.report_by.get_or_insert(now + GATHER_HEARTBEATS_FOR);
         }
     }
 
@@ -163,7 +162,8 @@ impl PingTable {
         self.metrics.round_trips.observe((now - stamp).as_secs_f64());
         self.metrics.slowest.observe(now, now - stamp);
         self.answered.push((node, now - stamp));
-        self.report_by = Some(if self.awaited == 0 { now } else { self.report_by.unwrap_or(now + GATHER_FOR) });
+        self.report_by =
+            Some(if self.awaited == 0 { now } else { self.report_by.unwrap_or(now + GATHER_HEARTBEATS_FOR) });
         now - stamp < HEARTBEAT_STALE_AFTER
     }
 
@@ -219,8 +219,8 @@ mod tests {
         let (mut ping_table, [prompt, _]) = watching();
         ping_table.answered(prompt, START, START);
         assert_eq!(ping_table.take_answered(START), None);
-        assert_eq!(ping_table.next_turn(), Some(START + GATHER_FOR));
-        assert_eq!(ping_table.take_answered(START + GATHER_FOR), Some(vec![(prompt, Duration::ZERO)]));
+        assert_eq!(ping_table.next_turn(), Some(START + GATHER_HEARTBEATS_FOR));
+        assert_eq!(ping_table.take_answered(START + GATHER_HEARTBEATS_FOR), Some(vec![(prompt, Duration::ZERO)]));
         assert_eq!(ping_table.take_due(START + HEARTBEAT_INTERVAL).len(), 2);
         assert_eq!(ping_table.metrics.missed.get(), 1);
     }
@@ -230,7 +230,7 @@ mod tests {
         for (answers, expected) in [(true, (4, 20)), (false, (16, 6))] {
             let (mut ping_table, [node, ..]) = watching::<{ FEW_NODES + 1 }>();
             ping_table.answered(node, START, START);
-            ping_table.take_answered(START + GATHER_FOR);
+            ping_table.take_answered(START + GATHER_HEARTBEATS_FOR);
             let (mut pings, mut signs_of_life) = (0, 0);
             for round in (1..=20).map(|nth| START + HEARTBEAT_INTERVAL * nth) {
                 ping_table.vouched(node, round.earlier_by(HEARTBEAT_INTERVAL / 2));
@@ -239,7 +239,7 @@ mod tests {
                     pings += 1;
                     if answers {
                         ping_table.answered(node, round, round);
-                        ping_table.take_answered(round + GATHER_FOR);
+                        ping_table.take_answered(round + GATHER_HEARTBEATS_FOR);
                     }
                 }
             }

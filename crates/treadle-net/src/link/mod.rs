@@ -12,7 +12,6 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::pin::Pin;
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,12 +31,9 @@ pub use strands::Trunk;
 use self::encrypted::{BATCH_BYTES, Encrypted};
 use self::strands::Strands;
 use crate::error::{Error, Result};
-use crate::framing::{
-    Deposits, FRAGMENT_BYTES, FrameReader, FrameWriter, LOOK_FOR_ROOM_EVERY, Received, WithoutDescriptors,
-};
+use crate::framing::{Deposits, FRAGMENT_BYTES, FrameReader, FrameWriter, Received, WithoutDescriptors};
 use crate::socket;
-
-const PAUSE_WITHOUT_DESCRIPTORS: Duration = Duration::from_millis(100);
+use crate::timing::{LOOK_FOR_ROOM_EVERY, PAUSE_WITHOUT_DESCRIPTORS};
 
 #[derive(Debug)]
 pub struct Link {

@@ -13,24 +13,10 @@ use treadle_core::protocol::timing::{LONGEST_RETRANSMISSION_TIMEOUT, UNACKNOWLED
 
 use crate::framing::FRAGMENT_BYTES;
 use crate::socket;
+use crate::timing::{FORGET_RATE_AFTER, LIMIT_DURING_PROGRESS, MEASURE_PATH_AGAIN_AFTER, UNSENT_FOR};
 
-/// A path is measured again once it has had data waiting for this long, and has lost none. A link that has recovered
-/// must be back at full speed well within the five seconds that are promised.
-const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(1);
-
-/// A path is also measured again while it has delivered nothing for this long. BBR counts each timeout as a round trip, so it
-/// can otherwise settle on a rate of one segment in many seconds. A pause that it has begun at such a rate cannot be undone.
-const FORGET_RATE_AFTER: Duration = Duration::from_millis(500);
-
-/// On a link whose lanes take turns, the kernel may hold what the path carries in this time, within the limits below. With
-/// more, short frames wait too long. With much less, the kernel runs dry between two writes. BBR then takes the sender for
-/// the bottleneck, never learns that the path is slow, and overflows its queue for as long as the transfer lasts.
-const UNSENT_FOR: Duration = Duration::from_secs(2);
+/// The limits on what the kernel may hold for [`UNSENT_FOR`].
 const MOST_UNSENT_BYTES: usize = 256 << 10;
-
-/// The kernel closes a link whose recovery from losses has lasted for `UNACKNOWLEDGED_LIMIT`, even if bytes arrive throughout,
-/// as they do behind a queue that stays full. So a link that makes progress has this limit instead.
-const LIMIT_DURING_PROGRESS: Duration = Duration::from_secs(600);
 
 /// The retransmission timer is capped, so behind a long queue it expires before any answer could have come. It counts only
 /// when nothing has arrived for this many round trips.
@@ -123,7 +109,7 @@ impl ProgressMeter {
             self.held_back_for = before.held_back_for + period;
         }
         // With nothing in flight, it is only the kernel's idea of the path that keeps the data waiting.
-        let is_held_back = self.held_back_for >= MEASURE_AGAIN_AFTER && is_path_empty;
+        let is_held_back = self.held_back_for >= MEASURE_PATH_AGAIN_AFTER && is_path_empty;
         if is_held_back || (is_window_open && self.stalled_for >= FORGET_RATE_AFTER) {
             self.held_back_for = Duration::ZERO;
             restart_bbr(socket);

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, ops::Range, process, slice};
 
 use bytes::{Buf, Bytes};
@@ -22,6 +22,7 @@ use rustix::param::page_size;
 
 use super::mapping::{Mapping, advise, pointer};
 use super::{Backing, Buffer, sweeper};
+use crate::timing::KEEP_ARENA_WARM_FOR;
 
 /// The zone for whole payloads. Its size also bounds how long the sender can be kept busy copying.
 const PAYLOADS: Range<usize> = 0..24 << 20;
@@ -38,7 +39,6 @@ const FILE_BYTES: usize = CAPACITY + size_of::<u64>();
 pub(crate) const SMALLEST_BLOCK: usize = 64 << 10;
 /// A block's reference count has a cache line to itself.
 const COUNT_BYTES: usize = 64;
-const KEEP_WARM: Duration = Duration::from_secs(1);
 
 /// One process's mapping of an arena. The sender and the receiver each have one.
 #[derive(Debug)]
@@ -228,7 +228,7 @@ impl Allocator {
             return false;
         }
         let mut allocations = self.allocations();
-        if allocations.used_at.elapsed() >= KEEP_WARM {
+        if allocations.used_at.elapsed() >= KEEP_ARENA_WARM_FOR {
             let start = self.memory.mapping.addresses.start;
             // SAFETY: a gap is mapped and unreferenced, and it cannot be allocated while the allocations are locked.
             allocations

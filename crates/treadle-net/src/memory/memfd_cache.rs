@@ -7,18 +7,18 @@
 
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, process};
 
 use rustix::fs::{self, FlockOperation, Mode, OFlags};
 
 use super::mapping::Mapping;
 use super::sweeper;
+use crate::timing::KEEP_MEMORY_FILES_FOR;
 
 /// Two files are cached, because the latest is usually still being read when the next is written.
 const MOST_FILES: usize = 2;
 pub(super) const SIZES: std::ops::RangeInclusive<usize> = 16 << 20..=512 << 20;
-const KEEP: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct CachedFile {
@@ -88,7 +88,7 @@ pub(super) fn reopen_for_readers(file: &OwnedFd) -> io::Result<OwnedFd> {
 
 fn sweep() -> bool {
     let mut cache = locked_cache();
-    let old: Vec<_> = cache.files.extract_if(.., |cached| cached.since.elapsed() >= KEEP).collect();
+    let old: Vec<_> = cache.files.extract_if(.., |cached| cached.since.elapsed() >= KEEP_MEMORY_FILES_FOR).collect();
     let any_left = !cache.files.is_empty();
     cache.sweeping = any_left;
     drop(cache);

@@ -2,10 +2,9 @@
 //! idle process has neither the memory nor the thread.
 
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
 use std::{mem, process, thread};
 
-const PERIOD: Duration = Duration::from_millis(250);
+use crate::timing::SWEEP_MEMORY_EVERY;
 
 /// A callback that frees the memory which has been unused for long enough, and returns whether any unused memory is
 /// left.
@@ -38,7 +37,7 @@ pub(super) fn register(sweep: impl FnMut() -> bool + Send + 'static) -> bool {
 
 fn run() {
     loop {
-        thread::sleep(PERIOD);
+        thread::sleep(SWEEP_MEMORY_EVERY);
         let mut sweeps = mem::take(&mut sweep_list().sweeps);
         sweeps.retain_mut(|sweep| sweep());
         let mut sweep_list = sweep_list();

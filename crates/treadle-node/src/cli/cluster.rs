@@ -20,14 +20,9 @@ use treadle_node::daemon::admin::{
 };
 use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
+use treadle_node::timing::{COMMAND_TIMEOUT, TIMEOUT_FOR_EACH_NODE, TIMEOUT_FOR_SUBMISSION};
 
 use super::Error;
-
-pub const TIMEOUT: Duration = Duration::from_secs(10);
-/// The timeout for each node when every node is asked, and the result is useful even without some answers.
-pub const TIMEOUT_FOR_EACH_NODE: Duration = Duration::from_secs(2);
-/// A submission carries the job's files, which may be large and may cross a slow link.
-const TIMEOUT_FOR_SUBMISSION: Duration = Duration::from_secs(600);
 
 /// The options that say which cluster a command is about.
 #[derive(Debug, clap::Args)]
@@ -42,9 +37,9 @@ pub struct ClusterOptions {
 
 impl ClusterOptions {
     pub fn connect(&self, address: &str) -> Result<Admin, Error> {
-        let connection = treadle_net::connect(address, self.key_file.as_deref(), Hello::Admin, TIMEOUT)
+        let connection = treadle_net::connect(address, self.key_file.as_deref(), Hello::Admin, COMMAND_TIMEOUT)
             .map(|(connection, _)| connection);
-        let mut first = Admin::new(address, connection, TIMEOUT)?;
+        let mut first = Admin::new(address, connection, COMMAND_TIMEOUT)?;
         // A name may lead to several nodes, and one that is still joining knows nothing of its cluster.
         let has_joined = |node: &mut Admin| node.membership().is_ok_and(|all| all.iter().any(|it| !it.is_catching_up));
         let others = treadle_net::nodes_behind(address);
@@ -54,7 +49,7 @@ impl ClusterOptions {
         let key = self.key()?;
         let joined = others.iter().find_map(|other| {
             let connection = treadle_net::connect_tls(other, &key, Hello::Admin, TIMEOUT_FOR_EACH_NODE);
-            let mut node = Admin::new(other, connection, TIMEOUT).ok()?;
+            let mut node = Admin::new(other, connection, COMMAND_TIMEOUT).ok()?;
             has_joined(&mut node).then_some(node)
         });
         Ok(joined.unwrap_or(first))
@@ -120,9 +115,9 @@ impl Directory {
         let connection = if address == AUTO {
             Ok(Home::open().ok()?.live().ok()?.iter().find_map(|entry| over(&entry.socket).ok())?)
         } else {
-            treadle_net::connect_tls(address, &self.key, Hello::Admin, TIMEOUT)
+            treadle_net::connect_tls(address, &self.key, Hello::Admin, COMMAND_TIMEOUT)
         };
-        Admin::new(address, connection, TIMEOUT).ok()
+        Admin::new(address, connection, COMMAND_TIMEOUT).ok()
     }
 
     /// Connects to the member, or else to the node that has replaced it at its address.
@@ -232,7 +227,7 @@ impl Admin {
     /// Waits up to a second for output from the position `from` on. Returns `None` if the node does not answer, or no
     /// longer has the command's output.
     pub fn live_output(&mut self, job: JobId, from: u64, follower: Follower) -> Option<LiveOutput> {
-        self.time_limit = TIMEOUT;
+        self.time_limit = COMMAND_TIMEOUT;
         let reply = self.ask(Request::Jobs(JobRequest::Output(job, from, follower)));
         if let Ok(Reply::Jobs(JobReply::Output(output))) = reply { output } else { None }
     }
@@ -258,7 +253,7 @@ impl Admin {
     }
 
     fn records(&mut self, request: JobRequest) -> Result<Records, Error> {
-        self.time_limit = TIMEOUT;
+        self.time_limit = COMMAND_TIMEOUT;
         let reply = self.ask(Request::Jobs(request))?;
         let Reply::Jobs(JobReply::Records(records)) = reply else { return Err(self.wrong_reply()) };
         Ok(records)

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
-use std::time::Duration;
 
 use rustix::process::Signal;
 use treadle_core::Map;
@@ -11,13 +10,12 @@ use treadle_core::protocol::ids::JobId;
 use treadle_net::ClusterKey;
 use treadle_net::discovery::{Entry, Home};
 use treadle_node::processes::{self, Process};
+use treadle_node::timing::{KILLED_NODE_DIES_WITHIN, NODE_LEAVES_WITHIN, TIMEOUT_FOR_EACH_NODE};
 
-use super::cluster::{Directory, TIMEOUT_FOR_EACH_NODE, in_parallel};
+use super::cluster::{Directory, in_parallel};
 use super::folder::{self, Folder};
 use super::{Error, count_nodes, say, spill_folder, text};
 
-const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
-const TIME_TO_DIE: Duration = Duration::from_secs(30);
 /// A leftover process may fork during a search, so the search is repeated up to this many times.
 const ROUNDS: usize = 5;
 
@@ -92,7 +90,7 @@ fn runs_here(entry: &Entry) -> bool {
 
 /// Tells these nodes to leave at once, and kills the nodes that do not leave in time.
 pub fn interrupt(pids: impl Iterator<Item = u32>) -> Result<(), Error> {
-    kill(processes::end(pids.filter_map(Process::running).collect(), Signal::INT, TIME_TO_LEAVE))
+    kill(processes::end(pids.filter_map(Process::running).collect(), Signal::INT, NODE_LEAVES_WITHIN))
 }
 
 /// Cleans up after the dead nodes that `chosen` selects, and after the nodes that used `folders`.
@@ -129,7 +127,7 @@ fn clear(home: &Home, paths: Vec<PathBuf>) -> Result<(), Error> {
 }
 
 fn kill(victims: Vec<Process>) -> Result<(), Error> {
-    match processes::end(victims, Signal::KILL, TIME_TO_DIE).first() {
+    match processes::end(victims, Signal::KILL, KILLED_NODE_DIES_WITHIN).first() {
         Some(survivor) => Err(Error::Unkillable(survivor.pid)),
         None => Ok(()),
     }

@@ -10,13 +10,10 @@ use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, PROMISED_LIMIT};
 use treadle_node::drain_summary::{
     list, lost, needed_workers, undelivered_results, undelivered_stops, unmoved_copies, work,
 };
+use treadle_node::timing::{BETWEEN_DRAIN_PROGRESS_LINES, COMMAND_TIMEOUT, TIME_TO_REMOVE_FILES};
 
-use super::cluster::{Admin, ClusterOptions, Directory, TIMEOUT};
+use super::cluster::{Admin, ClusterOptions, Directory};
 use super::{Error, say, say_meanwhile};
-
-const BETWEEN_PROGRESS_LINES: Duration = Duration::from_secs(5);
-/// A busy disk takes minutes to remove many files. The limit is for a node that hangs, or whose machine has gone meanwhile.
-const TIME_TO_REMOVE_FILES: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Args)]
 pub struct Drain {
@@ -62,7 +59,7 @@ impl Drain {
         let mut records_awaited_since = Instant::now();
         let mut had_other_reason_at = Instant::now();
         let ended = node.drain(Duration::from_secs(self.timeout.into()), deadline, |report| {
-            if said_at.is_none_or(|at| at.elapsed() >= BETWEEN_PROGRESS_LINES) {
+            if said_at.is_none_or(|at| at.elapsed() >= BETWEEN_DRAIN_PROGRESS_LINES) {
                 said_at = Some(Instant::now());
                 say_what_is_awaited(&prefix, report);
             }
@@ -133,7 +130,7 @@ impl Drain {
         };
         let member_state = membership.iter().find(|member_state| member_state.member.id.to_string() == name);
         let member = &member_state.ok_or_else(|| Error::NoSuchNode(name.to_owned()))?.member;
-        let node = directory.connect(name, &member.address(), TIMEOUT)?;
+        let node = directory.connect(name, &member.address(), COMMAND_TIMEOUT)?;
         // Another node may have started at the member's address since the membership was read.
         Some(node).filter(|node| node.member().id == member.id).ok_or_else(|| Error::NoSuchNode(name.to_owned()))
     }
@@ -143,7 +140,7 @@ fn await_free_folder(node: &mut Admin, prefix: &str, deadline: Option<Instant>) 
     let now = Instant::now();
     let give_up =
         deadline.map_or(now + TIME_TO_REMOVE_FILES, |at| at.clamp(now + PROMISED_LIMIT, now + TIME_TO_REMOVE_FILES));
-    while !node.await_free_folder(BETWEEN_PROGRESS_LINES) {
+    while !node.await_free_folder(BETWEEN_DRAIN_PROGRESS_LINES) {
         if Instant::now() >= give_up {
             return tell!(
                 "warning: {prefix}the node is still removing its files, and no other can use its folder until then."

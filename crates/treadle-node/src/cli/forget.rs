@@ -1,14 +1,10 @@
 //! `treadle forget`: declares that nodes are gone for good, so that nothing waits for them any longer.
 
-use std::time::Duration;
-
 use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
+use treadle_node::timing::LIVE_NODE_ANSWERS_WITHIN;
 
 use super::cluster::{ClusterOptions, in_parallel};
 use super::{Error, count_nodes, say};
-
-/// A node that answers within this time is not forgotten, unless the command is forced.
-const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct Forget {
@@ -42,11 +38,11 @@ impl Forget {
         // Behind a tunnel, this command reaches no node at the address that it advertises, so the cluster dials each one too.
         let answers = |member: &Member, is_direct: bool| {
             let reached = if is_direct {
-                let node = directory.connect(&member.id.to_string(), &member.address(), TIME_TO_ANSWER);
+                let node = directory.connect(&member.id.to_string(), &member.address(), LIVE_NODE_ANSWERS_WITHIN);
                 node.ok().map(|node| node.member().id)
             } else {
                 let near = self.cluster.connect(&self.cluster.address);
-                near.ok().and_then(|near| near.dial(member.address(), TIME_TO_ANSWER))
+                near.ok().and_then(|near| near.dial(member.address(), LIVE_NODE_ANSWERS_WITHIN))
             };
             reached == Some(member.id)
         };

@@ -3,8 +3,6 @@
 //! A command asks every running node and not only the replicas, as `treadle jobs` does for running jobs. Its answer is
 //! therefore complete even just after a restart, before the records have reached the new replicas.
 
-use std::time::Duration;
-
 use treadle_core::job_history::{JobState, Query};
 use treadle_core::job_starts::LatestLife;
 use treadle_core::protocol::ids::{JobId, NodeId};
@@ -15,8 +13,6 @@ use treadle_node::job_view::JobView;
 use super::cluster::{Admin, ClusterOptions, Directory, in_parallel};
 use super::{Error, count_nodes};
 
-/// A command that follows a job gives up when no node has answered for this long.
-pub const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
 /// When the membership must be read again, this many of the known nodes are asked for it at once.
 const NODES_ASKED_FOR_MEMBERSHIP: usize = 8;
 

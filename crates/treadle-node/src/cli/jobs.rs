@@ -1,7 +1,7 @@
 //! `treadle jobs` and `treadle stop`.
 
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytesize::ByteSize;
 use treadle_core::job_history::JobState;
@@ -10,8 +10,9 @@ use treadle_core::protocol::ids::JobId;
 use treadle_node::daemon::admin::UnsavedStop;
 use treadle_node::job_view::JobView;
 use treadle_node::overview::{JobRow, Overview};
+use treadle_node::timing::{COMMAND_TIMEOUT, POLL_STOP_EVERY};
 
-use super::cluster::{Admin, ClusterOptions, TIMEOUT};
+use super::cluster::{Admin, ClusterOptions};
 use super::history::{self, History};
 use super::{Error, profile, runs, say, text};
 
@@ -36,7 +37,6 @@ const HISTORY_HEADINGS: [&str; 10] =
     ["JOB", "NAME", "USER", "STARTED", "ENDED", "TOOK", "OUTCOME", "TASKS FAILED", "REPEATED", "ERROR"];
 /// The list of all jobs is followed by the tracebacks of this many of the latest jobs that have one.
 const TRACEBACKS_SHOWN: usize = 3;
-const POLL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct Jobs {
@@ -250,7 +250,7 @@ impl Stop {
             None => self.choose(overview.jobs)?,
         };
         let UnsavedStop { not_answering, with_bad_disks } = begin_to_stop(&mut node, &ids)?;
-        let deadline = Instant::now() + TIMEOUT;
+        let deadline = Instant::now() + COMMAND_TIMEOUT;
         loop {
             let overview = self.cluster.overview(&mut node)?;
             if overview
@@ -265,7 +265,7 @@ impl Stop {
             } else if Instant::now() > deadline {
                 return Err(Error::StillStopping(ids[0].to_string()));
             }
-            sleep(POLL);
+            sleep(POLL_STOP_EVERY);
         }
         if self.json {
             let not_saved_on = [not_answering, with_bad_disks].concat();

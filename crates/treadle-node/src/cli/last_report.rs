@@ -1,15 +1,13 @@
 //! `treadle last-report`, which a driver leaves behind if it must exit before the cluster knows how its job has ended.
 
 use std::io::{Read, stdin};
-use std::time::Duration;
 use std::{env, fs, thread};
 
 use treadle_core::protocol::wire;
 use treadle_net::courier::Courier;
+use treadle_node::timing::CHECK_LAST_REPORT_EVERY;
 
 use super::Error;
-
-const CHECK_EVERY: Duration = Duration::from_millis(500);
 
 /// Reads a [`Courier`] from standard input, and lets it work. Whoever deletes the key file has done with the cluster, and
 /// would not expect the key to live on, so that ends the attempt.
@@ -22,7 +20,7 @@ pub fn run() -> Result<(), Error> {
     let key_file = courier.key.file().filter(|file| file.exists()).map(ToOwned::to_owned);
     let delivery = thread::Builder::new().spawn(|| courier.deliver(|| (), |_| ())).map_err(Error::Launch)?;
     while !delivery.is_finished() && key_file.as_ref().is_none_or(|file| file.exists()) {
-        thread::sleep(CHECK_EVERY);
+        thread::sleep(CHECK_LAST_REPORT_EVERY);
     }
     Ok(())
 }

@@ -13,11 +13,8 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Signal, getpid, kill_process};
 use treadle_net::discovery::Entry;
+use treadle_node::timing::{CHECK_PARENT_EVERY, REPEAT_OWN_INTERRUPT_EVERY};
 
-/// A forked child of the launcher keeps the socket open, so the node also checks this often whether its parent has
-/// changed.
-const PARENT_CHECK: Duration = Duration::from_millis(500);
-const REPEAT: Duration = Duration::from_millis(100);
 const RELEASE: &[u8] = b"\n";
 
 /// The node's discovery entry, or the reason why the node could not start. It is sent as one line of JSON.
@@ -85,11 +82,11 @@ impl LauncherSocket {
         // SAFETY: ignoring a signal installs no code.
         unsafe { libc::signal(libc::SIGINT, libc::SIG_IGN) };
         let (socket, launcher) = (self.socket.try_clone()?, self.parent);
-        socket.set_read_timeout(Some(PARENT_CHECK))?;
+        socket.set_read_timeout(Some(CHECK_PARENT_EVERY))?;
         let watch = move || {
             let released = is_released(&socket, launcher);
             while !released && kill_process(getpid(), Signal::INT).is_ok() {
-                std::thread::sleep(REPEAT);
+                std::thread::sleep(REPEAT_OWN_INTERRUPT_EVERY);
             }
         };
         std::thread::Builder::new().name("launcher-watch".into()).spawn(watch).map(drop)

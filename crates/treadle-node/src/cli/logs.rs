@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process;
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytesize::ByteSize;
 use serde_json::{Map, Value};
@@ -18,12 +18,12 @@ use treadle_node::daemon::admin::Follower;
 use treadle_node::exact_text;
 use treadle_node::job_view::JobView;
 use treadle_node::logs::{Log, LogCursor, Tail};
+use treadle_node::timing::{KEEP_FOLLOWING_FOR, POLL_LOGS_EVERY, TIMEOUT_FOR_EACH_NODE};
 
-use super::cluster::{Admin, ClusterOptions, Directory, TIMEOUT_FOR_EACH_NODE, in_parallel};
-use super::history::{History, KEEP_TRYING_FOR};
+use super::cluster::{Admin, ClusterOptions, Directory, in_parallel};
+use super::history::History;
 use super::{Error, say, text};
 
-const POLL: Duration = Duration::from_secs(1);
 const MOST_BYTES_AT_ONCE: usize = 16 << 20;
 
 /// The fields of one log line, with an added field "node".
@@ -112,13 +112,13 @@ impl JobOutput {
                 }
                 self.add_live_output();
             }
-            None if self.current_at.elapsed() > KEEP_TRYING_FOR => return Err(Error::CannotFollow(self.job.id)),
+            None if self.current_at.elapsed() > KEEP_FOLLOWING_FOR => return Err(Error::CannotFollow(self.job.id)),
             None => {}
         }
         // A driver whose node has died would have moved to another node by now.
         let has_vanished =
             self.job.may_be_running && self.job.is_node_gone && self.current_at.elapsed() > PROMISED_LIMIT;
-        let is_overdue = self.job.awaits_next_life() && self.current_at.elapsed() > KEEP_TRYING_FOR;
+        let is_overdue = self.job.awaits_next_life() && self.current_at.elapsed() > KEEP_FOLLOWING_FOR;
         if has_vanished || is_overdue { Err(Error::JobLost(self.job.id)) } else { Ok(()) }
     }
 
@@ -225,7 +225,7 @@ impl Logs {
                 return Ok(());
             }
             most = usize::MAX;
-            sleep(POLL);
+            sleep(POLL_LOGS_EVERY);
             job_output.iter_mut().try_for_each(JobOutput::refresh)?;
         }
     }

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use super::say_meanwhile;
+use treadle_node::timing::SHOW_PROGRESS_EVERY;
 
-const SHOW_EVERY: Duration = Duration::from_secs(2);
+use super::say_meanwhile;
 
 pub struct Progress {
     advanced_at: Instant,
@@ -14,7 +14,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn new() -> Self {
-        Self { advanced_at: Instant::now(), show_at: Instant::now() + SHOW_EVERY, shown: String::new() }
+        Self { advanced_at: Instant::now(), show_at: Instant::now() + SHOW_PROGRESS_EVERY, shown: String::new() }
     }
 
     pub fn note_advance(&mut self) {
@@ -28,7 +28,7 @@ impl Progress {
     pub fn show(&mut self, line: &str) {
         if Instant::now() >= self.show_at && line != self.shown {
             say_meanwhile(line);
-            (self.show_at, self.shown) = (Instant::now() + SHOW_EVERY, line.to_owned());
+            (self.show_at, self.shown) = (Instant::now() + SHOW_PROGRESS_EVERY, line.to_owned());
         }
     }
 }

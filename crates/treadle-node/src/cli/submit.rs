@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{env, io};
 
 use bytesize::ByteSize;
@@ -20,10 +20,11 @@ use treadle_core::protocol::patience::Patience;
 use treadle_core::protocol::share::Priority;
 use treadle_net::trust;
 use treadle_node::daemon::admin::{Acceptance, Follower, Submission, Submitted};
+use treadle_node::timing::{KEEP_FOLLOWING_FOR, POLL_SUBMITTED_JOB_EVERY};
 use treadle_node::{exact_text, processes};
 
 use super::cluster::{Admin, ClusterOptions};
-use super::history::{History, KEEP_TRYING_FOR};
+use super::history::History;
 use super::jobs::begin_to_stop;
 use super::stop_signals::StopSignals;
 use super::{Error, text};
@@ -32,7 +33,6 @@ use super::{Error, text};
 const CANDIDATES: usize = 3;
 const LONGEST_ID: usize = 200;
 const MOST_RETRIES: i64 = 100;
-const POLL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct Submit {
@@ -304,7 +304,9 @@ impl OutputStreamer {
                     return Ok((JobState::Succeeded, Some(0)));
                 }
                 // The history has yet to hear of the life that is being followed.
-                Some(job) if job.lives < self.life_number && last_answer.elapsed() < KEEP_TRYING_FOR => sleep(POLL),
+                Some(job) if job.lives < self.life_number && last_answer.elapsed() < KEEP_FOLLOWING_FOR => {
+                    sleep(POLL_SUBMITTED_JOB_EVERY)
+                }
                 Some(job) if job.lives > self.life_number => {
                     tell!(
                         "The job's node was lost, so its command has been started again. This is start {}.",
@@ -315,15 +317,17 @@ impl OutputStreamer {
                 }
                 Some(job) if job.outcome == JobState::Running => {
                     last_answer = Instant::now();
-                    sleep(POLL);
+                    sleep(POLL_SUBMITTED_JOB_EVERY);
                 }
-                Some(job) if job.awaits_next_life() && last_answer.elapsed() < 2 * KEEP_TRYING_FOR => sleep(POLL),
+                Some(job) if job.awaits_next_life() && last_answer.elapsed() < 2 * KEEP_FOLLOWING_FOR => {
+                    sleep(POLL_SUBMITTED_JOB_EVERY)
+                }
                 Some(job) => {
                     job.details.iter().for_each(|details| self.print_from_history(&details.output));
                     return Ok((job.outcome, job.exit_status));
                 }
-                None if last_answer.elapsed() > KEEP_TRYING_FOR => return Err(Error::CannotFollow(self.job)),
-                None => sleep(POLL),
+                None if last_answer.elapsed() > KEEP_FOLLOWING_FOR => return Err(Error::CannotFollow(self.job)),
+                None => sleep(POLL_SUBMITTED_JOB_EVERY),
             }
             link = self.history.reconnect_to(self.node_id);
         }

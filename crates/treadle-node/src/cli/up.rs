@@ -4,7 +4,6 @@
 use std::collections::HashSet;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
-use std::time::Duration;
 
 use bytesize::ByteSize;
 use treadle_core::protocol::ids::NodeId;
@@ -12,6 +11,7 @@ use treadle_core::protocol::resources::MEMORY;
 use treadle_net::ClusterKey;
 use treadle_net::discovery::{Entry, Home};
 use treadle_node::daemon::admin::Listed;
+use treadle_node::timing::{POLL_START_EVERY, START_STALLED_AFTER};
 
 use super::cluster::Directory;
 use super::folder::Folder;
@@ -20,9 +20,6 @@ use super::options::NodeOptions;
 use super::progress::Progress;
 use super::{Error, count_nodes, down, history_folder, say};
 
-/// A start fails once it has not advanced for this long. A node's own limits on its join end sooner, and say more.
-const TIMEOUT: Duration = Duration::from_secs(120);
-const POLL: Duration = Duration::from_millis(20);
 /// With more nodes than this starting at once, each would wait so long for a core that its handshakes could time out.
 const STARTING_A_CORE: usize = 8;
 
@@ -86,7 +83,7 @@ fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) ->
     let first = launched[0].await_start(&mut progress, &task)?;
     let key = ClusterKey::load(&first.key_file)?;
     let python = Directory::new(key.clone(), vec![first.clone()])
-        .connect(&first.node_id, &first.address, TIMEOUT)?
+        .connect(&first.node_id, &first.address, START_STALLED_AFTER)?
         .member()
         .python;
     let (mut entries, at_once) = (vec![first.clone()], STARTING_A_CORE * treadle_net::cores());
@@ -121,10 +118,10 @@ impl Started {
     fn await_catching_up(&self) -> Result<(), Error> {
         let mut progress = Progress::new();
         for node in &self.entries {
-            let mut admin = self.directory.connect(&node.node_id, &node.address, TIMEOUT)?;
+            let mut admin = self.directory.connect(&node.node_id, &node.address, START_STALLED_AFTER)?;
             while let Some(why) = admin.node_status()?.report.why_catching_up() {
                 progress.show(&format!("Waiting until every object has its copies. {why}"));
-                sleep(POLL);
+                sleep(POLL_START_EVERY);
             }
         }
         self.await_memberships(&mut progress, |listed| listed.caught_up).map(drop)
@@ -134,18 +131,18 @@ impl Started {
     fn await_memberships(&self, progress: &mut Progress, count: fn(Listed) -> usize) -> Result<bool, Error> {
         let (all, mut have_caught_up) = (self.ids.len(), true);
         for (nth, node) in self.entries.iter().enumerate() {
-            let mut admin = self.directory.connect(&node.node_id, &node.address, TIMEOUT)?;
+            let mut admin = self.directory.connect(&node.node_id, &node.address, START_STALLED_AFTER)?;
             let (mut listed, mut most) = (admin.lists(&self.ids)?, 0);
             progress.note_advance();
             while count(listed) < all {
                 if count(listed) > most {
                     most = count(listed);
                     progress.note_advance();
-                } else if progress.has_stalled_for(TIMEOUT) {
+                } else if progress.has_stalled_for(START_STALLED_AFTER) {
                     return Err(Error::NotJoined { address: node.address.clone(), missing: all - count(listed) });
                 }
                 progress.show(&format!("{nth} of {all} nodes have heard of all the others."));
-                sleep(POLL);
+                sleep(POLL_START_EVERY);
                 listed = admin.lists(&self.ids)?;
             }
             have_caught_up &= listed.caught_up == all;
@@ -190,13 +187,13 @@ impl Launched {
 
     fn await_start(&self, progress: &mut Progress, task: &str) -> Result<Entry, Error> {
         progress.note_advance();
-        while !self.launcher_socket.has_news_within(POLL) {
-            if progress.has_stalled_for(TIMEOUT) {
+        while !self.launcher_socket.has_news_within(POLL_START_EVERY) {
+            if progress.has_stalled_for(START_STALLED_AFTER) {
                 return Err(Error::NodeSilent);
             }
             progress.show(task);
         }
         progress.show(task);
-        self.launcher_socket.await_report(TIMEOUT).ok_or(Error::NodeSilent)?.map_err(Error::NodeRefused)
+        self.launcher_socket.await_report(START_STALLED_AFTER).ok_or(Error::NodeSilent)?.map_err(Error::NodeRefused)
     }
 }

@@ -6,7 +6,6 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::AbortHandle;
@@ -19,15 +18,9 @@ use treadle_net::{AuthenticatedCaller, Error, Hello, Trunk, Welcome, now};
 use super::connection_limiter::ConnectionLimiter;
 use super::inbox::Input;
 use super::{Context, admin, jobs};
+use crate::timing::{BETWEEN_REFUSAL_WARNINGS, HANDSHAKE_LIMIT, PAUSE_AFTER_FAILED_ACCEPT};
 
-/// The timeout is generous, because abandoning a handshake that is merely slow makes the caller start another, which
-/// adds to the load.
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const MOST_HANDSHAKES: usize = 2048;
-/// Accepting fails when descriptors or memory have run out, and without a pause it would fail again at once.
-pub const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-/// Warnings about refused callers are rate-limited, so that an attacker cannot push everything else out of the log.
-const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
 pub async fn with_handshake_timeout<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     timeout(HANDSHAKE_LIMIT, handshake).await.unwrap_or(Err(Error::TimedOut))
@@ -52,7 +45,7 @@ impl Acceptor {
                 Ok(None) => {}
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a caller");
-                    sleep(PAUSE_AFTER_FAILURE).await;
+                    sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
                 }
             }
         }
@@ -92,7 +85,7 @@ impl Acceptor {
 
     fn may_warn(&self) -> bool {
         let now = now();
-        let postpone = |next| (next <= now.0).then_some((now + BETWEEN_WARNINGS).0);
+        let postpone = |next| (next <= now.0).then_some((now + BETWEEN_REFUSAL_WARNINGS).0);
         self.next_warning.fetch_update(Ordering::Relaxed, Ordering::Relaxed, postpone).is_ok()
     }
 

@@ -22,10 +22,7 @@ pub use super::jobs::{
 };
 use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};
-
-const BETWEEN_DRAIN_REPORTS: Duration = Duration::from_secs(1);
-/// This is less than the time for which a command waits for an answer.
-const LONGEST_WAIT_FOR_JOIN: Duration = Duration::from_secs(8);
+use crate::timing::{BETWEEN_DRAIN_REPORTS, LONGEST_WAIT_FOR_JOIN};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {

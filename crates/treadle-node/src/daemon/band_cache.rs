@@ -11,13 +11,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use treadle_core::node::FileId;
 
-/// This also bounds how stale the bytes are by which the store judges its disk and its replicas.
-const KEEP_FOR: Duration = Duration::from_secs(4);
+use crate::timing::KEEP_BANDS_FOR;
+
 /// This much may be beside the store.
 const LEAST_ROOM_BYTES: u64 = 16 << 20;
 const NARROWEST_BYTES: u64 = 4 << 10;
@@ -162,7 +162,7 @@ impl BandCache {
     }
 
     pub fn expire(&self, now: Instant) {
-        self.state().drop_oldest_while(|_, oldest| now - oldest.created_at >= KEEP_FOR);
+        self.state().drop_oldest_while(|_, oldest| now - oldest.created_at >= KEEP_BANDS_FOR);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -270,7 +270,7 @@ mod tests {
         let cache = with_room(32 << 20);
         let (amplification, _) = read(&cache, (0..COLUMNS).map(|column| column * 797 % COLUMNS));
         assert!(amplification < 2.5, "{amplification}");
-        cache.expire(Instant::now() + KEEP_FOR);
+        cache.expire(Instant::now() + KEEP_BANDS_FOR);
         assert_eq!(cache.state().bytes, 0);
         assert!(read(&cache, 0..COLUMNS).1 > WIDEST_BYTES / 2);
     }

@@ -33,12 +33,7 @@ use super::zygotes::Zygotes;
 use super::{Config, Context, Error, jobs, zygote};
 use crate::drain_summary;
 use crate::logs::Tail;
-
-/// Even an idle loop turns this often, because the heartbeat thread answers peers only while the loop keeps turning.
-const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(1);
-const TIME_FOR_GOODBYES: Duration = Duration::from_secs(1);
-/// Unlike a peer, the caller of a drain has no other way to learn how it ended. One that has hung up is not waited for.
-const TIME_FOR_DRAIN_CALLERS: Duration = Duration::from_secs(10);
+use crate::timing::{LONGEST_IDLE_WAIT, TIME_FOR_DRAIN_CALLERS, TIME_FOR_GOODBYES};
 
 pub struct CoreLoop {
     node: Node,

@@ -4,7 +4,6 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::net::lookup_host;
 use tokio::sync::{mpsc, watch};
@@ -18,15 +17,13 @@ use treadle_core::{Map, Set};
 use treadle_net::heartbeat::Heartbeats;
 
 use super::Context;
+use crate::timing::{LOOK_UP_AGAIN_AFTER, PAUSE_AFTER_FAILED_LOOKUP};
 
 /// The number of the heartbeat thread's events that may wait for room in the inbox. Further events are dropped, since
 /// newer ones will follow.
 const MOST_BATCHES: usize = 64;
 /// When more addresses than this are cached, those of the nodes that are no longer pinged are forgotten.
 const MOST_REMEMBERED: usize = 4096;
-const PAUSE_AFTER_FAILED_LOOKUP: Duration = Duration::from_secs(1);
-/// A name can lead to a new node's predecessor until the caches of DNS expire, so no answer is kept for good.
-const LOOK_UP_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 pub struct HeartbeatTargets {
     heartbeats: Arc<Heartbeats>,

@@ -1,21 +1,18 @@
 //! The core loop's periodic checks on memory. They return the daemon's free heap pages to the kernel, and tell the node
 //! when the machine is short of memory.
 
-use std::time::Duration;
-
 use treadle_core::node::Event;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{BUSY_NODE_KEEPS_FREED_PAGES_FOR, NODE_KEEPS_FREED_PAGES_FOR};
 use treadle_net::{memory, memory_limits};
 
 use super::page_warmer::PageWarmer;
+use crate::timing::{HOUSEKEEPING_PERIOD, TRIM_WHILE_SHORT_EVERY};
 
-const PERIOD: Duration = Duration::from_secs(2);
 /// A period with fewer inputs than this counts as quiet.
 const BUSY_INPUTS: usize = 200;
 /// Trimming the heap can take milliseconds, so a node that stays quiet trims only once in this many periods.
 const QUIET_PERIODS_A_TRIM: u32 = 3;
-const TRIM_WHILE_SHORT_EVERY: Duration = Duration::from_millis(200);
 /// An idle node that keeps this much for reuse watches the machine's memory.
 const WATCH_FROM_BYTES: usize = 32 << 20;
 
@@ -70,7 +67,7 @@ impl Housekeeping {
             return None;
         }
         self.quiet_periods = if self.inputs < BUSY_INPUTS { self.quiet_periods + 1 } else { 0 };
-        (self.period_ends, self.inputs) = (now + PERIOD, 0);
+        (self.period_ends, self.inputs) = (now + HOUSEKEEPING_PERIOD, 0);
         if self.quiet_periods % QUIET_PERIODS_A_TRIM == 1 {
             mimalloc::collect(true); // An idle mimalloc keeps its free pages until it is asked for them.
         }

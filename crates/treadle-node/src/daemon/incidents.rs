@@ -2,16 +2,14 @@
 //! second, however often it happens.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use treadle_core::node::{Event, Incident, Node};
 use treadle_core::protocol::time::Time;
 
 use super::admin::RecentIncident;
+use crate::timing::{KEEP_INCIDENTS_FOR, LOG_INCIDENTS_EVERY};
 
-const PERIOD: Duration = Duration::from_secs(1);
 const MOST_KEPT: usize = 16;
-const KEPT_FOR: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
 pub struct Incidents {
@@ -25,9 +23,9 @@ impl Incidents {
         if now < self.next_turn {
             return;
         }
-        self.latest.retain(|(.., at)| now - *at < KEPT_FOR);
+        self.latest.retain(|(.., at)| now - *at < KEEP_INCIDENTS_FOR);
         for (incident, count) in node.take_incidents() {
-            self.next_turn = now + PERIOD;
+            self.next_turn = now + LOG_INCIDENTS_EVERY;
             tracing::warn!(job = incident.job().map(|job| job.driver.to_string()), count, "{incident}");
             let place = self.latest.iter().position(|(known, ..)| *known == incident);
             let before = place.and_then(|place| self.latest.remove(place)).map_or(0, |(_, count, _)| count);

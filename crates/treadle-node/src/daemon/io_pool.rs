@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -14,9 +14,9 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 use super::disk::Disk;
 use super::inbox::Inbox;
 use super::{Error, disk_survey, disk_watch};
+use crate::timing::EXPIRE_BANDS_EVERY;
 
 const MOST_DELETES_AT_ONCE: usize = 16;
-const EXPIRE_BANDS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct IoPool {
     disk: Arc<Disk>,

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -19,16 +18,10 @@ use super::admin::{self, Reply, Request};
 use super::inbox::Input;
 use super::jobs::{JobReply, JobRequest};
 use super::{Context, Error, loopback};
+use crate::timing::{BETWEEN_GREETINGS, KEEP_JOINING_FOR, MEMBERSHIP_LIMIT, PAUSE_BETWEEN_JOINS, SPONSOR_LIMIT};
 
-/// Joining is retried for long enough that machines which were all started at the same moment find each other.
-const KEEP_TRYING_FOR: Duration = Duration::from_secs(10);
 const FURTHER_TRIES: u32 = 2;
-const PAUSE: Duration = Duration::from_millis(200);
-const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(30);
-/// A sponsor that has not sent the membership by then may have died, so the listed node is asked too.
-const SPONSOR_LIMIT: Duration = Duration::from_secs(10);
 const GREETINGS_AT_ONCE: usize = 8;
-const BETWEEN_GREETINGS: Duration = Duration::from_secs(5);
 
 struct Reached {
     /// The listed address that has answered.
@@ -107,7 +100,7 @@ async fn greet(address: &str, context: &Context, known_nodes: &Set<NodeId>) -> R
 /// it is on this machine, it is not used while the list names another. A machine that was restarted out of its cluster's
 /// reach would otherwise be a new cluster, and would report that the next machine can be restarted.
 async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Option<Reached>, Error> {
-    let (give_up, mut further_tries) = (Instant::now() + KEEP_TRYING_FOR, 0..FURTHER_TRIES);
+    let (give_up, mut further_tries) = (Instant::now() + KEEP_JOINING_FOR, 0..FURTHER_TRIES);
     let (mut failure, mut put_off, me) = (None, Set::default(), context.member.id);
     // These listed hosts have not turned out to be this machine.
     let mut other_hosts: Set<String> = addresses.iter().map(|address| host_of(address).to_owned()).collect();
@@ -125,7 +118,7 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
             other_hosts.remove(host_of(&address));
             if !other_hosts.is_empty() && states.iter().any(|state| state.member.id != me) {
                 addresses.extend((Instant::now() <= give_up).then_some(address));
-                sleep(PAUSE).await;
+                sleep(PAUSE_BETWEEN_JOINS).await;
                 continue;
             }
         }
@@ -154,7 +147,7 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
                         Err(_) => {
                             failure = Some(Error::AddressMayBeTaken(context.member.address()));
                             addresses.extend((Instant::now() <= give_up).then_some(address));
-                            sleep(PAUSE).await;
+                            sleep(PAUSE_BETWEEN_JOINS).await;
                             continue;
                         }
                     }
@@ -175,13 +168,13 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
             // A sponsor or a busy node may have used up the time, but the cluster is there.
             Err(_) if has_answered && further_tries.next().is_some() => {
                 addresses.push(address);
-                sleep(PAUSE).await;
+                sleep(PAUSE_BETWEEN_JOINS).await;
             }
             // An address that drops packets can use up all the time, so each remaining address still gets one try.
             Err(cause) if Instant::now() > give_up => _ = failure.get_or_insert(Error::Join { address, cause }),
             Err(_) => {
                 addresses.push(address);
-                sleep(PAUSE).await;
+                sleep(PAUSE_BETWEEN_JOINS).await;
             }
         }
     }

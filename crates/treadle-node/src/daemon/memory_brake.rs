@@ -23,6 +23,10 @@ use treadle_core::{Map, Set};
 
 use super::memory_sampler::process_trees;
 use super::page_warmer;
+use crate::timing::{
+    BRAKE_TURN, BRAKE_WATCHES_FOR, LONGEST_BRAKE_SLEEP, LONGEST_BRAKING, SHORTEST_BRAKE_SLEEP,
+    SHORTEST_BRAKE_SLEEP_WHILE_FALLING,
+};
 use treadle_net::memory_limits;
 
 /// The next look is due before threads that fill huge pages on every core could reach the margin. Beyond a few cores they
@@ -30,17 +34,8 @@ use treadle_net::memory_limits;
 const GROWTH_PER_CORE: f64 = 8e9;
 const MOST_GROWING_CORES: usize = 8;
 const NICENESS: i32 = -10;
-const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
-const SHORTEST_SLEEP_WHILE_FALLING: Duration = Duration::from_micros(100);
-const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-/// The thread goes on watching for this long after the node was last busy.
-const WATCH_FOR: Duration = Duration::from_secs(2);
 /// A process counts as growing if it has gained this much since the brake last looked at it.
 const GROWTH_BYTES: u64 = 1 << 20;
-/// While memory stays short, one process goes on after each such time. It may have to run in order to give up its memory.
-const TURN: Duration = Duration::from_millis(250);
-/// No process is paused for so long at a time that it would be taken for frozen.
-const LONGEST_PAUSE: Duration = SUSPECT_AFTER.checked_div(2).unwrap();
 
 pub struct MemoryBrake {
     workers: Arc<Mutex<Map<OwnerId, Worker>>>,
@@ -141,7 +136,7 @@ impl Watcher {
     fn run(mut self, was_busy: &AtomicBool) {
         preempt_on_waking();
         while was_busy.swap(false, Ordering::Relaxed) {
-            let until = Instant::now() + WATCH_FOR;
+            let until = Instant::now() + BRAKE_WATCHES_FOR;
             while Instant::now() < until || !self.paused.is_empty() {
                 let (limit, available) = memory_limits::tightest_and_least_available();
                 let margin = margin(limit, self.cpus);
@@ -181,9 +176,9 @@ impl Watcher {
             self.sizes = Some(pids.into_iter().filter_map(|pid| Some((pid, size_if_running(pid)?))).collect());
         }
         let is_falling = available + GROWTH_BYTES <= mem::replace(&mut self.last_available, available);
-        let shortest = if is_falling { SHORTEST_SLEEP_WHILE_FALLING } else { SHORTEST_SLEEP };
+        let shortest = if is_falling { SHORTEST_BRAKE_SLEEP_WHILE_FALLING } else { SHORTEST_BRAKE_SLEEP };
         let time_left = available.saturating_sub(self.mark) as f64 / self.bytes_per_second;
-        Duration::from_secs_f64(time_left).clamp(shortest, LONGEST_SLEEP)
+        Duration::from_secs_f64(time_left).clamp(shortest, LONGEST_BRAKE_SLEEP)
     }
 
     /// The workers come first, because finding their descendants takes longer. A process may be listed twice.
@@ -197,7 +192,7 @@ impl Watcher {
     fn pause_growing_processes(&mut self) {
         let (now, mut seen) = (Instant::now(), Set::from_iter(self.paused.iter().map(|it| it.pid)));
         if self.paused.is_empty() {
-            self.next_turn_at = now + TURN;
+            self.next_turn_at = now + BRAKE_TURN;
         }
         for (worker, pid) in self.processes().filter(|&(_, pid)| seen.insert(pid)) {
             let Some(bytes) = size_if_running(pid) else { continue };
@@ -219,7 +214,7 @@ impl Watcher {
     /// The largest process that has grown privately goes first, because it is most likely the core's victim. It is killed only if
     /// it has grown again since an earlier turn, because until then some other program may be what takes the memory.
     fn give_turn(&mut self, is_memory_gone: bool) {
-        self.next_turn_at = Instant::now() + TURN;
+        self.next_turn_at = Instant::now() + BRAKE_TURN;
         let living = Set::from_iter(lock(&self.workers).keys().copied());
         self.resume(|it| !living.contains(&it.worker));
         let Some(largest @ &Paused { pid, .. }) =
@@ -230,7 +225,7 @@ impl Watcher {
         if !self.resumed.insert(pid) && is_memory_gone {
             self.kill(largest);
         }
-        self.resume(|it| it.pid == pid || (!is_memory_gone && it.since.elapsed() >= LONGEST_PAUSE));
+        self.resume(|it| it.pid == pid || (!is_memory_gone && it.since.elapsed() >= LONGEST_BRAKING));
     }
 
     fn kill(&self, process: &Paused) {
@@ -305,7 +300,7 @@ mod tests {
 
     fn wait_until(is_done: impl Fn() -> bool) {
         while !is_done() {
-            thread::sleep(SHORTEST_SLEEP);
+            thread::sleep(SHORTEST_BRAKE_SLEEP);
         }
     }
 

@@ -19,12 +19,11 @@ use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
 use super::page_warmer;
 use super::speed_test::thread_cpu_time;
+use crate::timing::{LONGEST_SAMPLING_PAUSE, SHORTEST_SAMPLING_PAUSE};
 use treadle_net::{memory, memory_limits};
 
 /// The next sample is due before workers that each grow this fast could reach the limit.
 const FASTEST_GROWTH_BYTES_PER_SECOND: f64 = 2e9;
-const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A pause is at least this many times the CPU time of the last sample, which bounds the sampler's use of a CPU.
 const LEAST_PAUSE_PER_SAMPLE_TIME: u32 = 4;
 /// A worker without children shares pages only with its zygote, and those are a small part of a worker of this size.
@@ -134,7 +133,7 @@ impl Meter {
             sample.workers.iter_mut().for_each(|(id, bytes)| *bytes -= self.find_overcount(*id, &trees[id], *bytes));
             (kept, (_, sample.available)) = look();
         }
-        let pause = pause_after(&sample, self.cpus).max(least_pause).min(LONGEST_PAUSE);
+        let pause = pause_after(&sample, self.cpus).max(least_pause).min(LONGEST_SAMPLING_PAUSE);
         // The pages that are kept for reuse are given up as they are needed, so nothing is refused or spilled for them.
         sample.available = sample.available.saturating_add(kept);
         Input::MemorySampled { sample, pause }
@@ -148,7 +147,8 @@ impl Meter {
         let started_at = Instant::now();
         let exact = |&pid: &u32| proportional_anonymous_bytes(pid).or_else(|| resident_anonymous_bytes(pid));
         let bytes = quick.saturating_sub(processes.iter().filter_map(exact).sum());
-        let expires_at = Instant::now() + LONGEST_PAUSE.max(started_at.elapsed() * LEAST_PAUSE_PER_SAMPLE_TIME);
+        let expires_at =
+            Instant::now() + LONGEST_SAMPLING_PAUSE.max(started_at.elapsed() * LEAST_PAUSE_PER_SAMPLE_TIME);
         self.overcounts.insert(worker, Overcount { bytes, processes: processes.to_vec(), expires_at });
         bytes
     }
@@ -162,7 +162,7 @@ fn look() -> (u64, (u64, u64)) {
 
 fn pause_after(sample: &MemorySample, cpus: u64) -> Duration {
     let growth = FASTEST_GROWTH_BYTES_PER_SECOND * cpus as f64;
-    Duration::from_secs_f64(sample.headroom() as f64 / growth).max(SHORTEST_PAUSE)
+    Duration::from_secs_f64(sample.headroom() as f64 / growth).max(SHORTEST_SAMPLING_PAUSE)
 }
 
 /// Lists each worker's processes. They include its orphans, which its zygote has adopted.
@@ -257,6 +257,6 @@ mod tests {
     fn samples_come_faster_near_the_limit() {
         let pause =
             |allowance| pause_after(&MemorySample { available: 1 << 40, allowance, ..MemorySample::default() }, 2);
-        assert_eq!((pause(Some(2_000_000_000)), pause(Some(1))), (Duration::from_millis(500), SHORTEST_PAUSE));
+        assert_eq!((pause(Some(2_000_000_000)), pause(Some(1))), (Duration::from_millis(500), SHORTEST_SAMPLING_PAUSE));
     }
 }

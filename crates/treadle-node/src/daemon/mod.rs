@@ -74,9 +74,7 @@ use self::program_metrics::ProgramMetrics;
 use self::sockets::Sockets;
 use self::sponsors::Sponsors;
 use self::threads::{MainRuntime, Threads};
-
-/// A signal to a process group arrives twice if the node's parent passes signals on, as process 1 and `timeout` do.
-const SIGNALS_ARE_ONE_WITHIN: Duration = Duration::from_secs(1);
+use crate::timing::SIGNALS_ARE_ONE_WITHIN;
 
 #[derive(Debug)]
 pub struct Daemon {

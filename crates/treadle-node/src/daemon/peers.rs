@@ -22,17 +22,8 @@ use super::accept::with_handshake_timeout;
 use super::link_io::{self, LinkIo, Outbox, Outgoing};
 use super::sampler::LinkSampler;
 use super::{Context, loopback};
+use crate::timing::{FIRST_DIAL_PAUSES_MS, LATER_DIAL_PAUSE_MS, LINK_ESTABLISHED_AFTER};
 
-/// The pauses before the dials of the first attempt to reach a node. The dials follow each other quickly, because a
-/// process that is being killed still accepts connections for a moment after its links have closed.
-const FIRST_PAUSES_MS: [u64; 5] = [0, 5, 50, 250, 500];
-/// Each later attempt is a single dial after this pause. A longer pause would delay noticing that a partition has
-/// healed.
-const LATER_PAUSE_MS: u64 = 1500;
-/// If a peer begins to dial when the current link is older than this, the peer must have given that link up, and the
-/// new link replaces it. The age is taken at the start of the handshake, which can itself take longer on a starved
-/// machine.
-const LINK_ESTABLISHED_AFTER: Duration = Duration::from_secs(3);
 const MOST_WAITING_LINKS: usize = 4;
 
 pub struct Peers {
@@ -124,7 +115,7 @@ impl Peer {
             next = None;
             if redialled.is_none_or(|when| when.elapsed() > LINK_ESTABLISHED_AFTER) {
                 redialled = Some(Instant::now());
-                next = self.connect(FIRST_PAUSES_MS.into()).await;
+                next = self.connect(FIRST_DIAL_PAUSES_MS.into()).await;
             }
             if next.is_none() {
                 next = self.connect_on_demand().await;
@@ -135,7 +126,7 @@ impl Peer {
     /// Waits until there is a link, and dials only while there are frames to send. Returns `None` when this node is
     /// leaving.
     async fn connect_on_demand(&mut self) -> Option<LinkIo> {
-        let mut pauses = Vec::from(FIRST_PAUSES_MS);
+        let mut pauses = Vec::from(FIRST_DIAL_PAUSES_MS);
         loop {
             let first = tokio::select! {
                 biased;
@@ -150,7 +141,7 @@ impl Peer {
                 return Some(link_io);
             }
             (0..self.outgoing.len()).for_each(|_| drop(self.outgoing.try_recv()));
-            pauses = vec![LATER_PAUSE_MS];
+            pauses = vec![LATER_DIAL_PAUSE_MS];
         }
     }
 

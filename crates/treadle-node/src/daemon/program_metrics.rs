@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
@@ -10,10 +10,10 @@ use treadle_core::Map;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::metrics::{Measurement, MetricKind, MetricValue, Series};
 
+use crate::timing::KEEP_METRICS_AFTER_END;
+
 /// A job that needs more loses the tenth of its series that have gone unchanged for longest.
 const MOST_SERIES_PER_JOB: usize = 10_000;
-/// An ended job's last values stay for this long, so that Prometheus sees them.
-const KEEP_AFTER_END: Duration = Duration::from_secs(120);
 const SERIES_PER_BATCH: usize = 8;
 
 type Key = (Series, JobId);
@@ -132,7 +132,7 @@ impl Totals {
 
     fn forget_ended_jobs(&mut self, now: Instant) {
         let count = self.jobs.len();
-        self.jobs.retain(|_, usage| usage.ended_at.is_none_or(|at| now < at + KEEP_AFTER_END));
+        self.jobs.retain(|_, usage| usage.ended_at.is_none_or(|at| now < at + KEEP_METRICS_AFTER_END));
         if self.jobs.len() < count {
             self.values.retain(|(_, job), _| self.jobs.contains_key(job));
         }

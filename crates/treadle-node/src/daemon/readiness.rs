@@ -5,7 +5,6 @@
 //! copies. The node runs tasks and accepts replicas before that, so only a rolling restart should wait for readiness.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
@@ -15,8 +14,7 @@ use tokio::time::sleep;
 
 use super::Context;
 use super::http::SharedStatus;
-
-const POLL: Duration = Duration::from_millis(200);
+use crate::timing::POLL_READINESS_EVERY;
 
 #[derive(Debug, PartialEq, Eq)]
 enum Readiness {
@@ -61,7 +59,7 @@ pub async fn notify_systemd(context: Arc<Context>) {
     let status = SharedStatus::start(context.inbox.clone());
     // A node that is drained before it has caught up never becomes ready.
     while readiness(&context, &status).await != Readiness::Ready {
-        sleep(POLL).await;
+        sleep(POLL_READINESS_EVERY).await;
     }
     if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
         tracing::warn!(%error, "cannot tell systemd that the node is ready");

@@ -9,12 +9,14 @@ use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use std::sync::{Mutex, MutexGuard};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use treadle_core::node::{FileId, IoError};
 use treadle_core::protocol::room::DiskSize;
 use treadle_core::{Map, Set};
 use treadle_net::memory_limits;
+
+use crate::timing::{MEASURE_SPILL_DISK_EVERY, SPILL_DISK_ANSWERS_WITHIN};
 
 /// The reserve is this fraction of the disk, up to a size. A large disk that others have nearly filled is still usable.
 const RESERVE_ONE_IN: u64 = 10;
@@ -23,9 +25,6 @@ const LARGEST_RESERVE_BYTES: u64 = 2 << 30;
 const ROOM_RESERVED_ONE_IN: u64 = 4;
 /// By default Kubernetes evicts a pod once less than 15% of its disk is free, or 10% if images have a disk of their own.
 const RESERVE_IN_A_POD_PERCENT: u64 = 16;
-/// The store gives up on a read soon after this, and reads wait for the answer.
-const ANSWERS_WITHIN: Duration = Duration::from_secs(2);
-const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct SpillQuota {
     limit: Option<u64>,
@@ -134,7 +133,7 @@ impl SpillQuota {
     /// Returns what all the files together may take. Unless `has_written`, it does so only if it has not lately.
     pub fn measure(&self, has_written: bool) -> Option<u64> {
         let mut usage = self.usage();
-        if !has_written && (usage.files.is_empty() || usage.measured_at?.elapsed() < MEASURE_EVERY) {
+        if !has_written && (usage.files.is_empty() || usage.measured_at?.elapsed() < MEASURE_SPILL_DISK_EVERY) {
             return None;
         }
         usage.measured_at = Some(Instant::now());
@@ -165,7 +164,7 @@ impl SpillQuota {
         }
         let ((sender, answer), folder) = (channel(), disk.folder.clone());
         thread::Builder::new().spawn(move || sender.send(space_of(&folder))).map_err(|_| IoError::Transient)?;
-        answer.recv_timeout(ANSWERS_WITHIN).map_err(|_| {
+        answer.recv_timeout(SPILL_DISK_ANSWERS_WITHIN).map_err(|_| {
             *overdue() = Some(answer);
             IoError::Transient
         })

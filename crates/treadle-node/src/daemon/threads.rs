@@ -10,6 +10,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::{JoinHandle, spawn_blocking};
 use treadle_core::protocol::frame::Lane;
 
+use crate::timing::IDLE_THREAD_LIFE;
+
 const CPUS_A_THREAD: u64 = 4;
 /// Moving a byte to another node costs about as much as a task that does next to nothing with it.
 const CPUS_A_BULK_THREAD: u64 = 2;
@@ -18,7 +20,6 @@ const MOST_CONNECTIONS: u64 = 16;
 /// The number of tasks that may run between two polls of the sockets. It is low because some tasks copy half a megabyte
 /// in one turn.
 const TASKS_BETWEEN_POLLS: u32 = 15;
-const IDLE_THREAD_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Threads {

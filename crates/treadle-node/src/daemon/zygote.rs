@@ -13,7 +13,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::unix::pipe;
@@ -31,18 +30,15 @@ use super::Config;
 use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
 use super::jobs::Janitor;
+use crate::timing::{
+    IDLE_ZYGOTE_LIFE, KILLED_ZYGOTE_DIES_WITHIN, PAUSE_AFTER_FAILED_ZYGOTE, PYTHON_ANSWERS_WITHIN, ZYGOTE_EXITS_WITHIN,
+};
 
 const REPORTS: RawFd = 3;
 const PRELOAD_VARIABLE: &str = "TREADLE_PRELOAD";
 const HASH_SEED_VARIABLE: &str = "PYTHONHASHSEED";
 /// All workers hash strings alike, so that they agree on a key's partition, and a rerun orders a set as before.
 const DEFAULT_HASH_SEED: u32 = 2000;
-const IDLE_LIFE: Duration = Duration::from_secs(60);
-const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
-const TIME_TO_EXIT: Duration = Duration::from_secs(5);
-const TIME_TO_DIE: Duration = Duration::from_secs(1);
-/// This pause keeps a Python that cannot start from being tried in a tight loop.
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
 /// Returns the hash seed of this node's workers.
 pub fn hash_seed() -> u32 {
@@ -149,7 +145,7 @@ impl Supervisor {
                         let _ = spawn_blocking(move || mark.kill_all()).await;
                     }
                     // A zygote that is no longer wanted still says what it has killed.
-                    while let Ok(Ok(Some(line))) = timeout(PAUSE_AFTER_FAILURE, reports.next_line()).await {
+                    while let Ok(Ok(Some(line))) = timeout(PAUSE_AFTER_FAILED_ZYGOTE, reports.next_line()).await {
                         self.take_report(&line).await;
                     }
                     let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
@@ -159,7 +155,7 @@ impl Supervisor {
             };
             if !self.workers.is_empty() && !self.received_commands.is_closed() {
                 tracing::error!(reason, "lost the workers");
-                sleep(PAUSE_AFTER_FAILURE).await;
+                sleep(PAUSE_AFTER_FAILED_ZYGOTE).await;
                 for number in self.workers.clone() {
                     self.report(number, &reason).await;
                 }
@@ -212,7 +208,7 @@ impl Supervisor {
                 command = self.received_commands.recv() => unsent.extend(self.line_for(command?).unwrap_or_default().bytes()),
                 count = stdin.write(&unsent), if !unsent.is_empty() => drop(unsent.drain(..count.ok()?)),
                 line = reports.next_line() => self.take_report(&line.ok()??).await?,
-                () = sleep(IDLE_LIFE), if self.workers.is_empty() => return None,
+                () = sleep(IDLE_ZYGOTE_LIFE), if self.workers.is_empty() => return None,
             }
         }
     }
@@ -270,18 +266,20 @@ fn allocator() -> Option<std::path::PathBuf> {
 pub async fn python_version(config: &Config) -> Option<(u8, u8)> {
     let mut command = Command::new(&config.python);
     let asked = command.arg("-V").envs(config.environment.clone()).stdin(Stdio::null()).kill_on_drop(true).output();
-    let answer = String::from_utf8(timeout(TIME_TO_ANSWER, asked).await.ok()?.ok()?.stdout).ok()?;
+    let answer = String::from_utf8(timeout(PYTHON_ANSWERS_WITHIN, asked).await.ok()?.ok()?.stdout).ok()?;
     let mut numbers = answer.strip_prefix("Python ")?.trim().split('.').map(|number| number.parse().ok());
     Some((numbers.next()??, numbers.next()??))
 }
 
 /// Waits for the zygote to exit, and kills it if it does not.
 async fn end(mut child: Child) -> io::Result<ExitStatus> {
-    if timeout(TIME_TO_EXIT, child.wait()).await.is_err() {
+    if timeout(ZYGOTE_EXITS_WITHIN, child.wait()).await.is_err() {
         let _ = child.start_kill();
     }
     // A zygote that is removing code from a stalled disk survives even SIGKILL, and must not hold up its successor.
-    timeout(TIME_TO_DIE, child.wait()).await.unwrap_or_else(|_| Err(io::Error::other("it is stuck, and was killed")))
+    timeout(KILLED_ZYGOTE_DIES_WITHIN, child.wait())
+        .await
+        .unwrap_or_else(|_| Err(io::Error::other("it is stuck, and was killed")))
 }
 
 #[cfg(test)]

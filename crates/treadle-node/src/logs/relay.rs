@@ -4,16 +4,15 @@
 use std::io::{self, Read, Write};
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Condvar, Mutex};
-use std::time::Duration;
 use std::{iter, mem, thread};
+
+use crate::timing::LONGEST_WAIT_FOR_LOG_DISK;
 
 /// A read takes all that the pipe holds, so that it ends where a worker's write ended.
 const READ_BYTES: usize = 64 << 10;
 /// A write of this size is not mixed with those of other nodes that have the same standard output.
 const WRITE_BYTES: usize = libc::PIPE_BUF;
 const MOST_WAITING_BYTES: usize = 1 << 20;
-/// A disk that takes longer than this to make room counts as stalled, and output is dropped until it has made room.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const NEVER_POISONED: &str = "a panic ends the node";
 
 #[derive(Debug, Default)]
@@ -41,8 +40,9 @@ impl Relay {
             while let Ok(count @ 1..) = pipe.read(&mut buffer) {
                 let is_worth_waiting = |queue: &mut Queue| is_full(queue) && queue.dropped == 0;
                 let queue = queue.lock().expect(NEVER_POISONED);
-                let (mut queue, _) =
-                    changed.wait_timeout_while(queue, LONGEST_WAIT, is_worth_waiting).expect(NEVER_POISONED);
+                let (mut queue, _) = changed
+                    .wait_timeout_while(queue, LONGEST_WAIT_FOR_LOG_DISK, is_worth_waiting)
+                    .expect(NEVER_POISONED);
                 if is_full(&queue) {
                     queue.dropped += count;
                 } else {
@@ -80,7 +80,7 @@ impl Relay {
 
     /// Waits until the pipe has closed and all of it has been written, or until the log has stalled.
     pub fn finish(&self) {
-        while self.progress.recv_timeout(LONGEST_WAIT).is_ok() {}
+        while self.progress.recv_timeout(LONGEST_WAIT_FOR_LOG_DISK).is_ok() {}
     }
 }
 

@@ -15,10 +15,8 @@ use super::observability::ask_with_timeout;
 use crate::clock;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
+use crate::timing::{ASK_ABOUT_ENDINGS_EVERY, ASK_FOR_NAME_EVERY};
 use crate::worker::task::ancestry;
-
-const ASK_FOR_NAME_EVERY: Duration = Duration::from_millis(50);
-const ASK_ABOUT_ENDINGS_EVERY: Duration = Duration::from_millis(5);
 
 /// Returns the new actor's ref. If `name` is taken, this creates nothing, and returns the ref and the description of
 /// the actor that has the name. A caller that `will_use_holder` waits for that actor's owner to say that it lives. If

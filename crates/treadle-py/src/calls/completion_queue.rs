@@ -4,7 +4,6 @@
 //! gives each ref a token, and gets each token back once. The owner keeps the queue's contents.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use pyo3::prelude::*;
 use treadle_core::Set;
@@ -18,10 +17,6 @@ use crate::session::drop_queue::Dropped;
 use crate::session::waiting::Poll;
 use crate::session::{self, CHUNK, Session, WakeKey};
 use crate::sync::lock;
-
-/// A completion queue does not report an object that is lost after it was saved. So a caller that must notice such a
-/// loss also asks the owner about its objects at this interval.
-pub const CHECK_FOR_LOSSES_EVERY: Duration = Duration::from_secs(2);
 
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]

@@ -4,7 +4,6 @@
 //! read each object from, and when an object is lost.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use pyo3::exceptions::{PyTypeError, PyValueError};
@@ -23,18 +22,10 @@ use crate::refs::{ObjectRef, lazy};
 use crate::session::drop_queue::Dropped;
 use crate::session::waiting::SlotPolicy;
 use crate::session::{CHUNK, Session};
+use crate::timing::{BUSY_OWNER_ANSWERS_WITHIN, LEAST_FETCH_TIME, OWNER_ANSWERS_WITHIN};
 use crate::values::arrivals;
 use crate::values::decode::MOST_REREADS;
 use crate::values::piece_list::PieceList;
-
-/// A `get` of objects that are already saved has this long to fetch them, however short its timeout. Otherwise a
-/// program that polls with a timeout of zero would start a fetch and abandon it, for ever.
-const LEAST_FETCH_TIME: Duration = Duration::from_secs(1);
-/// How long an owner usually takes, at most, to say that an object is ready.
-const OWNER_ANSWERS_WITHIN: Duration = Duration::from_millis(10);
-/// A task whose list of refs was ready when it was sent gives a busy submitter this long to say where they are. A task that
-/// took its slot would need a process of its own, only to wait for the same submitter.
-const BUSY_OWNER_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 
 #[pyfunction]
 #[pyo3(signature = (refs, timeout = None))]

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
-use std::time::Duration;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -19,11 +18,11 @@ use crate::convert::{Alternatives, amounts, label_selector, parse_group_id, pars
 use crate::refs::ObjectRef;
 use crate::session;
 use crate::session::waiting::SlotPolicy;
+use crate::timing::CHECK_HOOKS_EVERY;
 use crate::values::encode::Encoded;
 use crate::values::pack;
 use crate::worker::current_group;
 
-const CHECK_HOOKS_EVERY: Duration = Duration::from_millis(5);
 const STRATEGIES: [(&str, GroupStrategy); 4] = [
     ("PACK", GroupStrategy::Pack),
     ("SPREAD", GroupStrategy::Spread),

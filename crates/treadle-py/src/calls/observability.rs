@@ -1,7 +1,5 @@
 //! Asks the cluster what has run or is running. Also records the program's metrics.
 
-use std::time::Duration;
-
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use treadle_core::owner::{Answer, Owner, Step};
@@ -14,9 +12,7 @@ use crate::clock;
 use crate::convert::parse_node_id;
 use crate::session::waiting::SlotPolicy;
 use crate::session::{self, Session};
-
-/// A node or a process that takes longer than this to answer is reported as silent.
-pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+use crate::timing::ANSWER_TIMEOUT;
 
 pub fn ask_with_timeout(
     py: Python<'_>,

@@ -19,12 +19,13 @@ use treadle_core::protocol::failure;
 use treadle_core::protocol::ids::{ObjectId, Span};
 use treadle_core::protocol::time::Time;
 
-use super::completion_queue::{CHECK_FOR_LOSSES_EVERY, CompletionQueue};
+use super::completion_queue::CompletionQueue;
 use super::failure::Failure;
 use crate::interpreter;
 use crate::refs::{ObjectRef, checked_list, lazy};
 use crate::session::waiting::{Poll, SlotPolicy};
 use crate::session::{self, CHUNK, Session};
+use crate::timing::CHECK_FOR_LOSSES_EVERY;
 use crate::{clock, hooks};
 
 /// A list of this many spans is waited for through a completion queue, because giving the owner the whole list in one

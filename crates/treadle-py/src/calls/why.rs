@@ -8,12 +8,12 @@ use treadle_core::protocol::message::{ExplainTarget, Explanation, PendingReason}
 use treadle_core::protocol::time::Time;
 use treadle_core::{Map, Set};
 
-use super::observability::ANSWER_TIMEOUT;
 use crate::clock;
 use crate::convert::amounts;
 use crate::refs::ObjectRef;
 use crate::session::Session;
 use crate::session::waiting::SlotPolicy;
+use crate::timing::ANSWER_TIMEOUT;
 
 const LONGEST_CHAIN: usize = 100_000;
 

@@ -6,7 +6,6 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use pyo3::prelude::*;
@@ -15,10 +14,7 @@ use treadle_core::protocol::time::Time;
 use super::Session;
 use crate::clock;
 use crate::sync::lock;
-
-const STAND_BACK_FOR: Duration = Duration::from_millis(50);
-/// A copier that takes this long may never get the GIL, as in a halted worker. It then delays no more reads.
-const LONGEST_COPY: Duration = Duration::from_secs(1);
+use crate::timing::{COPIER_STANDS_BACK_FOR, LONGEST_COPY};
 
 static HANDLER: OnceLock<ArrivalHandler> = OnceLock::new();
 static HAS_ABANDONED_COPIES: AtomicBool = AtomicBool::new(false);
@@ -63,7 +59,7 @@ impl Copiers {
             && clock::now() - Time(self.latest_began_at.load(Ordering::Relaxed)) < LONGEST_COPY
             && self
                 .fell
-                .wait_timeout_while(count, STAND_BACK_FOR, |count| *count > 0)
+                .wait_timeout_while(count, COPIER_STANDS_BACK_FOR, |count| *count > 0)
                 .is_ok_and(|(count, _)| *count == 0)
     }
 }
@@ -72,7 +68,7 @@ impl Session {
     /// The leader calls this after it has read, in place of a flush if it returns a copier.
     pub(super) fn copier_if_needed(&self) -> Option<Copier<'_>> {
         (self.state.lock().owner.has_arrivals() || HAS_ABANDONED_COPIES.load(Ordering::Relaxed)).then(|| {
-            self.drop_queue.alarm.ring_by(clock::now() + STAND_BACK_FOR);
+            self.drop_queue.alarm.ring_by(clock::now() + COPIER_STANDS_BACK_FOR);
             self.copiers.latest_began_at.store(clock::now().0, Ordering::Relaxed);
             *lock(&self.copiers.count) += 1;
             Copier(self)

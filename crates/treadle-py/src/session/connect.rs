@@ -33,12 +33,8 @@ use crate::clock;
 use crate::convert::parse_node_id;
 use crate::hooks::{self, Problem};
 use crate::sync::{FairMutex, lock};
+use crate::timing::{CHECK_FOR_CREDIT_EVERY, CONNECT_TIMEOUT, GOODBYE_TIMEOUT, WORKER_CONNECT_TIMEOUT};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A worker waits this long for its node, because a node that is paused or overloaded still needs the worker later.
-const WORKER_CONNECT_TIMEOUT: Duration = Duration::from_secs(3600);
-const GOODBYE_TIMEOUT: Duration = Duration::from_secs(2);
-const CHECK_FOR_CREDIT_EVERY: Duration = Duration::from_millis(1);
 // Setting one of these gains only quieter output, which was not measured. They are off by default because a task whose
 // result nobody reads would then fail unseen. Turn one on for a program that drops failed results on purpose. The
 // switch is Ray's, and its only journal entry is promise D94 in journal/runs/promises.md.

@@ -13,8 +13,7 @@ use treadle_core::protocol::timing::GIL_RELEASED_WITHIN;
 
 use crate::outputs::{self, Output};
 use crate::threads;
-
-const LOOK_EVERY: Duration = Duration::from_millis(10);
+use crate::timing::LOOK_AT_CUT_CALLS_EVERY;
 
 /// The main thread may be in a call that never returns, and that may never let go of the GIL.
 pub(super) fn begin(patience: Duration) {
@@ -45,7 +44,7 @@ fn stop_between_files(py: Python<'_>, deadline: Instant, report: &Sender<Option<
             }
         }
         seen.extend(open);
-        py.detach(|| thread::sleep(LOOK_EVERY));
+        py.detach(|| thread::sleep(LOOK_AT_CUT_CALLS_EVERY));
     }
 }
 

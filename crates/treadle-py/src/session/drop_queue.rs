@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use smallvec::SmallVec;
 use treadle_core::owner::Owner;
@@ -16,10 +15,8 @@ use treadle_core::protocol::ids::{OperationId, RecordId, Span};
 
 use crate::clock::{self, Alarm};
 use crate::sync::lock;
+use crate::timing::LONGEST_WAIT_OF_A_DROP;
 
-/// The longest that a drop waits in the queue. A loop that drops a ref on each iteration empties the queue sooner by
-/// its own calls, and so never wakes the background thread.
-const LONGEST_WAIT: Duration = Duration::from_millis(5);
 const BATCH: usize = 2048;
 
 /// The number of the one queue that is open, or zero. Closing a queue is a single store, so a forked child can do it.
@@ -96,7 +93,7 @@ impl DropQueue {
         }
         dropped.push_back(item);
         if dropped.len() == 1 {
-            self.alarm.ring_by(clock::now() + LONGEST_WAIT);
+            self.alarm.ring_by(clock::now() + LONGEST_WAIT_OF_A_DROP);
         }
     }
 

@@ -16,22 +16,10 @@ use treadle_net::framing::Received;
 use treadle_net::loss_notices;
 
 use super::{Session, WakeKey, cutting_short};
+use crate::timing::{
+    BURST_LINGERS_FOR, BURST_WITHIN, LAST_WARNING_WITHIN, LONGEST_WAIT_FOR_RUNNER, POLL_OWNER_FOR, READ_SOCKET_FOR,
+};
 use crate::{clock, halt, interpreter};
-
-/// A call that comes within this time of the last packet or the last call is part of a burst, and shares a packet.
-const BURST: Duration = Duration::from_micros(200);
-/// The longest that the end of a burst waits to be sent.
-const LINGER: Duration = Duration::from_millis(1);
-/// How long a thread keeps polling the owner. It then leaves the rest to the background thread, which also reads from
-/// the link between polls.
-const POLL_FOR: Duration = Duration::from_micros(500);
-/// How long a thread keeps reading from the socket before it polls the owner. In a flood of messages, reading must
-/// outrun the owner, so that the backlog forms in the owner's inbound queue and not in the socket. Urgent questions can
-/// overtake the backlog only in that queue.
-const READ_FOR: Duration = Duration::from_millis(8);
-/// How long a worker that has lost its link waits for its last warning to be written.
-const LAST_WARNING_WITHIN: Duration = Duration::from_secs(1);
-const LONGEST_WAIT_FOR_RUNNER: Duration = Duration::from_secs(3);
 
 /// A submitted driver that raised at once could exit before its SIGTERM came, and its handler would never run. The runner replaces
 /// its pipe for stops once it has sent the signals.
@@ -46,14 +34,14 @@ fn await_runners_signal() -> Option<()> {
 impl Session {
     /// Has the background thread flush within a millisecond, which costs the caller almost nothing.
     pub fn flush_later(&self) {
-        self.drop_queue.alarm.ring_by(clock::now() + LINGER);
+        self.drop_queue.alarm.ring_by(clock::now() + BURST_LINGERS_FOR);
     }
 
     /// Flushes at once if the session has been quiet. During a burst of calls, this leaves it to the background thread.
     pub fn flush_soon(&self) {
         let now = clock::now();
-        if now - Time(self.last_active.swap(now.0, Ordering::Relaxed)) < BURST {
-            self.drop_queue.alarm.ring_by(now + LINGER);
+        if now - Time(self.last_active.swap(now.0, Ordering::Relaxed)) < BURST_WITHIN {
+            self.drop_queue.alarm.ring_by(now + BURST_LINGERS_FOR);
         } else {
             self.flush();
         }
@@ -62,7 +50,7 @@ impl Session {
     /// Polls the owner and carries out its effects. This never blocks on the link, but may once when the job is stopped.
     pub fn flush(&self) {
         let (started, mut due) = (clock::now(), self.poll_once());
-        while due.is_some_and(|due| due <= clock::now()) && clock::now() - started < POLL_FOR {
+        while due.is_some_and(|due| due <= clock::now()) && clock::now() - started < POLL_OWNER_FOR {
             due = self.poll_once();
         }
         if let Some(due) = due {
@@ -164,7 +152,7 @@ impl Session {
         let (mut inbound, mut frames, started) = (self.link.inbound(), Vec::new(), clock::now());
         let mut received = inbound.receive(&mut frames);
         let any_bytes = matches!(received, Ok(Received::Part | Received::Everything));
-        while matches!(received, Ok(Received::Part)) && clock::now() - started < READ_FOR {
+        while matches!(received, Ok(Received::Part)) && clock::now() - started < READ_SOCKET_FOR {
             received = inbound.receive(&mut frames);
         }
         if any_bytes {

@@ -19,19 +19,14 @@ use treadle_core::protocol::time::Time;
 use crate::clock;
 use crate::sync::lock;
 use crate::threads::{is_runnable, stat};
+use crate::timing::{LEAST_THREAD_SAMPLE_INTERVAL, MOST_THREAD_SAMPLE_INTERVAL, POLLING_WORK_BELOW};
 
-/// The interval between samples doubles from the first of these to the second, for as long as they all agree.
-const LEAST_INTERVAL: Duration = Duration::from_millis(4);
-const MOST_INTERVAL: Duration = Duration::from_millis(128);
 /// One sample may catch a computing thread while it waits for the GIL.
 const IDLE_AFTER_SAMPLES: u8 = 2;
 /// How the names of the extension's own threads begin in a `stat` file.
 const OUR_NAMES: &[u8] = b"(treadle-";
 /// A look at the other threads and processes is believed for this many times as long as it took.
 const LOOK_LASTS_FOR_TIMES: u32 = 20;
-/// A thread that blocks after less work than this, on average, is polling. On a crowded machine it is often runnable
-/// nonetheless, because it has woken and waits for a core.
-const LEAST_WORK: Duration = Duration::from_micros(250);
 /// A computing thread blocks now and then too, as for the GIL, so an average over fewer times than this shows nothing.
 const LEAST_POLLS: u32 = 8;
 
@@ -79,7 +74,8 @@ struct Usage {
 impl Usage {
     fn has_polled_since(self, earlier: Self) -> bool {
         let times_blocked = u32::try_from(self.times_blocked.saturating_sub(earlier.times_blocked)).unwrap_or(u32::MAX);
-        times_blocked >= LEAST_POLLS && self.cpu_time.saturating_sub(earlier.cpu_time) < LEAST_WORK * times_blocked
+        times_blocked >= LEAST_POLLS
+            && self.cpu_time.saturating_sub(earlier.cpu_time) < POLLING_WORK_BELOW * times_blocked
     }
 }
 
@@ -104,8 +100,15 @@ impl Drop for Waiter {
 /// Returns whether this thread's latest samples have found the function idle.
 pub(super) fn is_idle(function: u64) -> bool {
     let now = clock::now();
-    let is_usable = |sample: &Sample| sample.function == function && now - sample.taken_at < 16 * MOST_INTERVAL;
-    let first = || Sample { function, taken_at: now, cpu_time: cpu_time(), idle_samples: 0, interval: LEAST_INTERVAL };
+    let is_usable =
+        |sample: &Sample| sample.function == function && now - sample.taken_at < 16 * MOST_THREAD_SAMPLE_INTERVAL;
+    let first = || Sample {
+        function,
+        taken_at: now,
+        cpu_time: cpu_time(),
+        idle_samples: 0,
+        interval: LEAST_THREAD_SAMPLE_INTERVAL,
+    };
     let latest = LATEST.get().filter(is_usable).unwrap_or_else(first);
     LATEST.set(Some(latest));
     latest.idle_samples == IDLE_AFTER_SAMPLES
@@ -126,8 +129,14 @@ pub(super) fn sample_if_due() {
         && !is_in_first_sleep(latest.function)
         && !do_others_compute(latest.function);
     let idle_samples = if is_idle { IDLE_AFTER_SAMPLES.min(latest.idle_samples + 1) } else { 0 };
-    let interval = if idle_samples == latest.idle_samples { 2 * latest.interval } else { LEAST_INTERVAL };
-    LATEST.set(Some(Sample { taken_at: now, cpu_time, idle_samples, interval: interval.min(MOST_INTERVAL), ..latest }));
+    let interval = if idle_samples == latest.idle_samples { 2 * latest.interval } else { LEAST_THREAD_SAMPLE_INTERVAL };
+    LATEST.set(Some(Sample {
+        taken_at: now,
+        cpu_time,
+        idle_samples,
+        interval: interval.min(MOST_THREAD_SAMPLE_INTERVAL),
+        ..latest
+    }));
 }
 
 fn cpu_time() -> Duration {
@@ -165,7 +174,9 @@ fn do_others_compute(function: u64) -> bool {
         let wants_a_core = |(id, it): (&i32, &Usage)| it.is_runnable && !it.has_polled_since(at_first[id]);
         let is_idle = !threads.iter().any(wants_a_core) && 3 * used < now - look.taken_at;
         let idle_looks = if is_idle { IDLE_AFTER_SAMPLES.min(look.idle_looks + 1) } else { 0 };
-        let believed_until = now + ((clock::now() - now) * LOOK_LASTS_FOR_TIMES).clamp(LEAST_INTERVAL, MOST_INTERVAL);
+        let believed_until = now
+            + ((clock::now() - now) * LOOK_LASTS_FOR_TIMES)
+                .clamp(LEAST_THREAD_SAMPLE_INTERVAL, MOST_THREAD_SAMPLE_INTERVAL);
         *look = Look { function, taken_at: now, believed_until, threads, at_first, idle_looks };
     }
     look.idle_looks < IDLE_AFTER_SAMPLES

@@ -15,7 +15,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Condvar, Mutex, Once};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{mem, process, ptr, thread};
 
 use treadle_core::protocol::job::JobEnding;
@@ -23,9 +23,8 @@ use treadle_core::protocol::wire;
 use treadle_net::courier::Courier;
 
 use crate::sync::lock;
+use crate::timing::HOLD_UP_EXIT_FOR;
 
-/// An exit waits until a node has the report, or for this long, which outlasts a harmless pause or partition.
-const HOLD_UP_EXIT_FOR: Duration = Duration::from_secs(12);
 /// Whether the C library shows exit handlers the status.
 pub const CAN_AWAIT_EXIT_STATUS: bool = cfg!(target_env = "gnu");
 

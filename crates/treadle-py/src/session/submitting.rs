@@ -1,7 +1,5 @@
 //! Submits a task through the submit queue, and applies backpressure when the owner's backlog is full.
 
-use std::time::Duration;
-
 use pyo3::prelude::*;
 use treadle_core::owner::{Backpressure, Submission};
 use treadle_core::protocol::ids::RecordId;
@@ -11,9 +9,8 @@ use super::state::State;
 use super::waiting::{Poll, SlotPolicy};
 use crate::clock;
 use crate::hooks::Problem;
+use crate::timing::BACKPRESSURE_LIMIT;
 
-/// How long a submission waits for room in the backlog.
-const BACKPRESSURE_LIMIT: Duration = Duration::from_secs(10);
 const BACKLOG_FULL: &str = "This task was not submitted, because too many earlier ones are still waiting to run. Wait \
     for some of them to finish, for example with wait() or as_completed(), and submit it again.";
 

@@ -21,18 +21,8 @@ use super::blocked_threads::{BlockedThread, WakeKey};
 use super::function_thread;
 use super::state::State;
 use crate::clock::{self, NEVER};
+use crate::timing::{CHECK_SIGNALS_EVERY, KEEP_HEAP_FOR, POLL_LENDS_FOR, POLL_PERIOD};
 use crate::{heap, threads};
-
-/// How often a blocked main thread checks for signals. A signal that the kernel gave to another thread does not wake
-/// it.
-const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(100);
-/// A task may poll, with a timeout of zero, for children that need its slot. So the first unsuccessful poll in each
-/// period of this length blocks for [`POLL_LENDS_FOR`], and releases the slot meanwhile. All the workers of a node use
-/// the same periods, so that a child which needs several slots finds them free together.
-const POLL_PERIOD: Duration = Duration::from_millis(20);
-const POLL_LENDS_FOR: Duration = Duration::from_millis(1);
-/// A task that has released its slot keeps its heap's free pages for about as long as it would take to obtain them again.
-const KEEP_HEAP_FOR: Duration = Duration::from_millis(50);
 
 thread_local! {
     static NEXT_POLL_PERIOD: Cell<Time> = const { Cell::new(Time(0)) };

@@ -20,10 +20,9 @@ use super::kept_files::{self, Open};
 use crate::interpreter::Cached;
 use crate::session::{self, Session};
 use crate::sync::lock;
+use crate::timing::LEAST_RUN_TIME_WITH_CHILDREN;
 use crate::{descriptors, hooks, outputs, threads};
 
-/// No process can be started in less, so the kernel is not asked for children after a briefer task.
-const LEAST_RUN_TIME: Duration = Duration::from_micros(50);
 /// An actor spends at most one part in this many on listing descriptors that seem not to have changed.
 const TIME_PER_LISTING: u32 = 50;
 
@@ -98,7 +97,10 @@ pub fn note_start(py: Python<'_>) {
 /// Returns once the task's result may leave.
 pub fn on_task_ended(py: Python<'_>, session: &Session, task: EndedTask) -> PyResult<()> {
     // Even the briefest task can give work to an executor that has its threads.
-    let is_plain = task.took < LEAST_RUN_TIME && !task.has_threads && !notes(py).may_change && !kept_files::are_any();
+    let is_plain = task.took < LEAST_RUN_TIME_WITH_CHILDREN
+        && !task.has_threads
+        && !notes(py).may_change
+        && !kept_files::are_any();
     if is_plain && !task.ends_a_run && task.is_actors {
         return Ok(());
     }

@@ -25,6 +25,7 @@ use crate::interpreter::{self, Cached};
 use crate::refs::{self, ObjectRef};
 use crate::session::Session;
 use crate::sync::lock;
+use crate::timing::SEARCH_FUNCTIONS_AGAIN_AFTER;
 use crate::values::decode::VerifiedPiece;
 
 /// Once the cache has this many functions, loading another evicts those that the owner no longer holds.
@@ -32,8 +33,6 @@ const EVICT_FROM_COUNT: usize = 64;
 /// The search for refs to park may visit all of a function's state. An idle worker first waits this many times as long as the
 /// last search took, so that a caller who waits for each result seldom waits for a search.
 const IDLE_FOR_SEARCHES: u32 = 10;
-/// How soon refs that were within something else's reach are looked at again.
-const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 type Refs = Vec<Py<ObjectRef>>;
 
@@ -188,7 +187,7 @@ pub fn must_park_before(function: FunctionId) -> bool {
 /// Parks each captured ref that only the cache can reach. The caller must hold no function.
 pub fn park_refs(py: Python<'_>) -> PyResult<()> {
     let (began, mut within_reach) = (clock::now(), Set::default());
-    lock(&CACHE).search_again_at = Some(began + SEARCH_AGAIN_AFTER);
+    lock(&CACHE).search_again_at = Some(began + SEARCH_FUNCTIONS_AGAIN_AFTER);
     let unparked = lock(&CACHE).unparked.clone();
     for function in unparked {
         let (parked, others) = park_refs_of(py, &[function])?;
@@ -208,7 +207,7 @@ pub fn park_refs(py: Python<'_>) -> PyResult<()> {
     let (now, cache) = (clock::now(), &mut *lock(&CACHE));
     cache.unparked.retain(|function| !cache.loaded[function].captured.is_disjoint(&within_reach));
     cache.search_took = now - began;
-    cache.search_again_at = Some(now + SEARCH_AGAIN_AFTER.max(cache.search_took * IDLE_FOR_SEARCHES));
+    cache.search_again_at = Some(now + SEARCH_FUNCTIONS_AGAIN_AFTER.max(cache.search_took * IDLE_FOR_SEARCHES));
     Ok(())
 }
 

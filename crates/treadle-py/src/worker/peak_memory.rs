@@ -5,14 +5,13 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-/// A shorter task cannot have touched much memory, and would feel the system call.
-const LEAST_RUN_TIME: Duration = Duration::from_millis(1);
+use crate::timing::LEAST_RUN_TIME_WITH_A_PEAK;
 
 static KNOWN_PEAK: AtomicU64 = AtomicU64::new(0);
 
 /// Call this as a task ends. Returns this process's greatest resident size in bytes, if that has risen.
 pub fn new_peak(took: Duration) -> Option<u64> {
-    if took < LEAST_RUN_TIME {
+    if took < LEAST_RUN_TIME_WITH_A_PEAK {
         return None;
     }
     // SAFETY: `rusage` is plain numbers, which the call fills in.

@@ -13,11 +13,9 @@ use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::message::NodeToOwner;
 use crate::protocol::resources::Resources;
 use crate::protocol::time::Time;
+use crate::protocol::timing::{CHECK_MORE_BUSY_OWNERS_AFTER, SIGNAL_BUSY_AFTER};
 
-/// An owner is told that this node is busy when one of its tasks has been queued for this long.
-const SIGNAL_BUSY_AFTER: Duration = Duration::from_millis(5);
 const CHECKS_AT_ONCE: usize = 256;
-const CHECK_MORE_AFTER: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Backpressure {
@@ -113,6 +111,6 @@ impl Backpressure {
                 self.check_order.push_back(key);
             }
         }
-        self.next_check_at = (self.unchecked > 0).then(|| ctx.now() + CHECK_MORE_AFTER);
+        self.next_check_at = (self.unchecked > 0).then(|| ctx.now() + CHECK_MORE_BUSY_OWNERS_AFTER);
     }
 }

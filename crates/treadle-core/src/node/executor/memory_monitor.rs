@@ -9,7 +9,6 @@
 //! It leaves measuring to the shell, ending workers to the executor, and the victim's retry to the scheduler.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use super::tasks::TaskTable;
 use super::worker_pool::{Worker, WorkerPool};
@@ -18,11 +17,10 @@ use crate::node::event::MemorySample;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::resources::{MEMORY, Resources, UNIT};
 use crate::protocol::time::Time;
+use crate::protocol::timing::TIME_TO_RETIRE;
 
 /// An amount of memory is negligible beside another amount that is this many times as large.
 const NEGLIGIBLE_RATIO: u64 = 8;
-/// A retired worker that has not exited after this long is staying to serve its objects, so its memory counts again.
-const TIME_TO_RETIRE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct MemoryMonitor {

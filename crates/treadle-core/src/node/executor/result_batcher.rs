@@ -4,15 +4,12 @@
 //! kept supplied reports half of what it holds at a time, and is sent as much again in one packet. The last results
 //! never wait.
 
-use std::time::Duration;
-
 use crate::Map;
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::message::{AttemptReport, AttemptResult, Batch, OutputBody, TaskOutput};
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
-
-const LONGEST_WAIT: Duration = Duration::from_millis(5);
+use crate::protocol::timing::HOLD_RESULTS_FOR;
 
 #[derive(Debug, Default)]
 pub(super) struct ResultBatcher(Map<OwnerId, HeldResults>);
@@ -42,7 +39,7 @@ impl ResultBatcher {
     }
 
     pub fn add(&mut self, now: Time, job: JobId, report: AttemptReport) {
-        let new = || HeldResults { job, due: now + LONGEST_WAIT, reports: Vec::new() };
+        let new = || HeldResults { job, due: now + HOLD_RESULTS_FOR, reports: Vec::new() };
         self.0.entry(report.attempt_id.record.owner).or_insert_with(new).reports.push(report);
     }
 

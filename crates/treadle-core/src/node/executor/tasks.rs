@@ -23,6 +23,7 @@ use crate::protocol::resources::Resources;
 use crate::protocol::striping::{STRIPE_FROM_PIECES, StageId};
 use crate::protocol::task::{Function, Kind};
 use crate::protocol::time::Time;
+use crate::protocol::timing::PIPELINE_BELOW;
 use crate::protocol::wire::Blob;
 use crate::serial_map::SerialMap;
 use crate::{Map, count_down};
@@ -30,8 +31,6 @@ use crate::{Map, count_down};
 /// At most this much input is fetched ahead for tasks that have no slot yet, or a quarter of the store if that is less.
 const PREFETCH_BYTES: u64 = 256 << 20;
 const LEAST_INPUT_BYTES: u64 = 32 << 10;
-/// The pause between two tasks is not worth hiding if the tasks take longer than this.
-const PIPELINE_BELOW: Duration = Duration::from_millis(40);
 
 fn prefetch_budget(ctx: &Context) -> u64 {
     PREFETCH_BYTES.min(ctx.member().store_bytes / 4)

@@ -10,11 +10,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::gather::GatherIndex;
-use super::shared_pieces::{KEEP_CACHED_FOR, SharedPieces};
+use super::shared_pieces::SharedPieces;
 use crate::Map;
 use crate::protocol::ids::ObjectId;
 use crate::protocol::time::Time;
-use crate::protocol::timing::TICK;
+use crate::protocol::timing::{KEEP_CACHED_FOR, TICK};
 use crate::protocol::wire::SHARE_FROM_BYTES;
 
 const PROBATION_BYTES: u64 = 16 << 20;

@@ -11,7 +11,6 @@ use std::mem;
 use bytes::Bytes;
 
 use super::pull_queues::STEP_BYTES;
-use super::shared_pieces::KEEP_CACHED_FOR;
 use crate::Map;
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
@@ -20,6 +19,7 @@ use crate::node::store::{LoadFor, ReadLoad, Store};
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId};
 use crate::protocol::message::{FetchOptions, FetchStatus, NodeToNode, Redirect, RequestId};
 use crate::protocol::time::Time;
+use crate::protocol::timing::KEEP_CACHED_FOR;
 use crate::protocol::wire::Blobs;
 
 /// A spilled piece that is larger than this is sent in ranges, which costs its reader one more copy in memory.

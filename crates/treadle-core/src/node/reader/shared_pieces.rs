@@ -14,11 +14,7 @@ use bytes::Bytes;
 use crate::Map;
 use crate::protocol::ids::ObjectId;
 use crate::protocol::time::Time;
-
-/// Mapped pieces are looked at again this often, and the owners of idle ones are asked about them.
-const REVIEW_EVERY: Duration = Duration::from_secs(1);
-/// An idle piece goes when nobody has read it or vouched for it in this time.
-pub(super) const KEEP_CACHED_FOR: Duration = Duration::from_secs(5);
+use crate::protocol::timing::{KEEP_CACHED_FOR, REVIEW_SHARED_PIECES_EVERY};
 
 /// Says whether any local process has these bytes mapped.
 pub(crate) type IsMapped = fn(&[u8]) -> bool;
@@ -160,11 +156,14 @@ impl SharedPieces {
         if now < self.next_review_at {
             return Vec::new();
         }
-        self.next_review_at = now + REVIEW_EVERY;
+        self.next_review_at = now + REVIEW_SHARED_PIECES_EVERY;
         self.review_mappings(now);
         self.evict_where(|entry| now - entry.wanted_at >= KEEP_CACHED_FOR);
         let fits = self.idle_bytes() <= self.capacity;
-        self.idle().filter(|(_, entry)| fits && now - entry.used_at >= REVIEW_EVERY).map(|(object, _)| object).collect()
+        self.idle()
+            .filter(|(_, entry)| fits && now - entry.used_at >= REVIEW_SHARED_PIECES_EVERY)
+            .map(|(object, _)| object)
+            .collect()
     }
 
     pub fn on_owner_answered(&mut self, now: Time, object: ObjectId, has_refs: bool) {

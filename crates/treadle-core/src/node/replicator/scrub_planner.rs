@@ -26,13 +26,12 @@ use crate::node::event::FileId;
 use crate::node::store::{StripeId, StripeMap, StripeSet};
 use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{SCRUB_EVERY, SCRUB_FROM_AGE};
+use crate::protocol::timing::{RENEW_UNPACED_BYTES_AFTER, SCRUB_EVERY, SCRUB_FROM_AGE};
 
 const BACKGROUND_BYTES_PER_SECOND: u64 = 8 << 20;
 /// After a background batch, the pass rests this many times as long as the batch took.
 const REST_FACTOR: u32 = 9;
 const UNPACED_BYTES: u64 = 128 << 20;
-const RENEW_UNPACED_BYTES_AFTER: Duration = Duration::from_secs(5);
 /// A batch ends with the replica that takes it past this size, unless it is of one run.
 const BATCH_BYTES: u64 = 4 << 20;
 /// A smaller replica is charged this much, which bounds the number of replicas in a batch.

@@ -16,12 +16,8 @@ use crate::protocol::ids::{Endpoint, JobId, NodeId};
 use crate::protocol::member::MemberStatus;
 use crate::protocol::striping::{STRIPE_FROM_PIECES, StageId, StagePlan, Striping};
 use crate::protocol::time::Time;
+use crate::protocol::timing::{IDLE_BEFORE_TARGETS_CHANGE, TARGETS_STALE_AT_MOST};
 use crate::{Map, Set};
-
-/// A row that changed in the middle of a job would scatter stripes that belong together. So a change waits until no
-/// result has been stored for `IDLE_BEFORE_CHANGE`, but for no longer than `STALE_AT_MOST`.
-const IDLE_BEFORE_CHANGE: Duration = Duration::from_millis(500);
-const STALE_AT_MOST: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct TargetSelector {
@@ -87,7 +83,9 @@ impl TargetSelector {
     /// Brings this node's row up to date with the membership, if the row is stale and may change now.
     pub fn refresh_row(&mut self, ctx: &Context, peers: &mut Peers) {
         let may_change = |since| {
-            self.row.len() < 2 || ctx.now() - self.used_at > IDLE_BEFORE_CHANGE || ctx.now() - since > STALE_AT_MOST
+            self.row.len() < 2
+                || ctx.now() - self.used_at > IDLE_BEFORE_TARGETS_CHANGE
+                || ctx.now() - since > TARGETS_STALE_AT_MOST
         };
         if self.stale_since.is_some_and(may_change) {
             self.grid = peers.grid(ctx, Duration::ZERO).clone();

@@ -5,17 +5,15 @@
 //! again like any others. Not every file lists its parts, so the repacker finds them by going through the table.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use super::parts::{Move, Part, PartId, PartTable, Place, Role, Walk};
 use crate::node::context::Context;
 use crate::node::event::{Access, FileId, IoError, IoJob, IoResult};
 use crate::protocol::ids::AttemptId;
 use crate::protocol::time::Time;
+use crate::protocol::timing::PAUSE_BETWEEN_REPACKING_WALKS;
 use crate::{BUDGET, Set};
 
-/// Objects that are being freed in order empty their file within this time, and so are never loaded.
-const PAUSE_BETWEEN_WALKS: Duration = Duration::from_secs(2);
 /// The walk stops when it has found this much. It takes all of a run, since that frees nothing until it is empty.
 const FIND_BYTES: u64 = 1 << 20;
 const LOAD_BYTES: u64 = 8 << 20;
@@ -55,7 +53,7 @@ impl Repacker {
         self.is_disk_tight &= has_sparse_files;
         if self.walk.is_under_way() || !has_sparse_files {
             self.next_walk_at = None;
-        } else if now >= *self.next_walk_at.get_or_insert(now + PAUSE_BETWEEN_WALKS) {
+        } else if now >= *self.next_walk_at.get_or_insert(now + PAUSE_BETWEEN_REPACKING_WALKS) {
             self.begin_walk();
         }
     }

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use crate::protocol::time::Time;
-
-/// Older writes count for half each time that the measured time passes this.
-const MEMORY: Duration = Duration::from_secs(8);
+use crate::protocol::timing::WRITE_RATE_HALF_LIFE;
 
 #[derive(Debug, Default)]
 pub(super) struct WriteRate {
@@ -24,7 +22,7 @@ impl WriteRate {
     }
 
     pub fn on_ended(&mut self, now: Time, bytes: u64) {
-        if self.busy_for > MEMORY {
+        if self.busy_for > WRITE_RATE_HALF_LIFE {
             (self.busy_for, self.bytes) = (self.busy_for / 2, self.bytes / 2);
         }
         self.running -= 1;

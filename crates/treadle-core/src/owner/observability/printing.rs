@@ -5,13 +5,13 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::message::{OwnerToOwner, PrintedLines};
 use crate::protocol::output_tail::{KEPT_OUTPUT_BYTES, OutputTail};
 use crate::protocol::time::Time;
+use crate::protocol::timing::REFILL_PRINTING_EVERY;
 
 const WORKER_LIMIT: LineRateLimit = LineRateLimit { burst: 1000, per_second: 50 };
 const DRIVER_LIMIT: LineRateLimit = LineRateLimit { burst: 10_000, per_second: 500 };
@@ -20,7 +20,6 @@ const MOST_UNSHOWN_BYTES: usize = 8 << 20;
 const MOST_ERRORS_AT_ONCE: usize = 3;
 /// An exception's message may quote a whole value, so each of its lines is cut to this many characters.
 const LONGEST_ERROR_LINE: usize = 2000;
-const REFILL_EVERY: Duration = Duration::from_secs(1);
 
 /// The parameters of a token bucket, in lines.
 #[derive(Clone, Copy, Debug)]
@@ -129,7 +128,7 @@ impl Printing {
     }
 
     pub fn tick(&mut self, ctx: &mut Context) {
-        let refills = (ctx.now() - self.refilled_at).div_duration_f64(REFILL_EVERY) as u64;
+        let refills = (ctx.now() - self.refilled_at).div_duration_f64(REFILL_PRINTING_EVERY) as u64;
         if refills > 0 {
             self.spent = self.spent.saturating_sub(refills * rate_limit(ctx).per_second);
             (self.refilled_at, self.has_reported_early) = (ctx.now(), false);
@@ -192,7 +191,7 @@ mod tests {
         let lines = vec![String::new(); flood as usize];
         printing.print(&mut ctx, PrintedLines { label: "task".to_owned(), is_stderr: false, lines, omitted: 7 });
         assert!(printing.needs_ticks());
-        ctx.pass_time(REFILL_EVERY);
+        ctx.pass_time(REFILL_PRINTING_EVERY);
         printing.tick(&mut ctx);
         printing.check_invariants();
         let shown: Vec<_> = printing.take_unshown().iter().map(|it| (it.lines.len() as u64, it.omitted)).collect();

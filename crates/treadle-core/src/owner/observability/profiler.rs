@@ -13,12 +13,7 @@ use crate::protocol::message::{AttemptReport, AttemptResult, OutputBody, OwnerTo
 use crate::protocol::profile::{DriverTime, Measurements, Profile, Run};
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
-
-/// A job may have thousands of workers, so each sends seldom.
-const SEND_EVERY: Duration = Duration::from_secs(2);
-/// The job may end with a worker's task. So the worker sends at once then, if its subtasks have run for so long that a message
-/// costs nothing beside them.
-const SEND_WITH_RESULT_FROM: Duration = Duration::from_millis(100);
+use crate::protocol::timing::{SEND_PROFILE_EVERY, SEND_PROFILE_WITH_RESULT_FROM};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Phase {
@@ -83,7 +78,7 @@ impl Profiler {
         };
         let now_us = self.since_start(ctx.real_now());
         // Nothing else changes while a job waits, and that is when people look.
-        let is_wait_overdue = phase == Phase::Room && now_us - self.phase.1 >= SEND_EVERY.as_micros() as u64;
+        let is_wait_overdue = phase == Phase::Room && now_us - self.phase.1 >= SEND_PROFILE_EVERY.as_micros() as u64;
         if phase != self.phase.0 || is_wait_overdue {
             (self.time, self.phase) = (self.time_until(ctx.real_now()), (phase, now_us));
             self.changes += u64::from(is_wait_overdue);
@@ -144,7 +139,7 @@ impl Profiler {
 
     #[inline]
     pub fn before_own_result(&mut self, ctx: &mut Context) {
-        if self.unsent_run_time >= SEND_WITH_RESULT_FROM {
+        if self.unsent_run_time >= SEND_PROFILE_WITH_RESULT_FROM {
             self.send_to_driver(ctx);
         }
     }
@@ -154,7 +149,7 @@ impl Profiler {
             self.makers.retain(|&id, _| objects.get(id).is_some());
             self.prune_makers_at = 2 * self.makers.len();
         }
-        if self.has_unsent(ctx) && ctx.now() - self.sent_at >= SEND_EVERY {
+        if self.has_unsent(ctx) && ctx.now() - self.sent_at >= SEND_PROFILE_EVERY {
             self.send_to_driver(ctx);
         }
     }

@@ -15,15 +15,10 @@ use crate::protocol::labels::LabelSelector;
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::resources::Resources;
 use crate::protocol::task::Strategy;
-use crate::protocol::timing::{LATE_AFTER, SUSPECT_AFTER};
+use crate::protocol::timing::{FORGET_CLASS_AFTER, MEMBERSHIP_LAG, WARN_OF_INFEASIBLE_AFTER};
 
 /// Even tasks that need no resources need a process each.
 const MOST_SLOTS: u64 = 1024;
-/// How long the news of a node that has just joined may take to reach this process. A fault that holds it up has by then
-/// made somebody suspect.
-const MEMBERSHIP_LAG: Duration = SUSPECT_AFTER.saturating_add(LATE_AFTER);
-const WARN_AFTER: Duration = Duration::from_secs(1);
-const FORGET_CLASS_AFTER: Duration = Duration::from_secs(30);
 
 /// The nodes that could run such a task if they were healthy, each with how many it could run at once.
 fn feasible_nodes(
@@ -137,7 +132,7 @@ fn judge_stuck_class(ctx: &Context, key: &ClassKey, class: &SchedulingClass, wai
         _ if waited >= MEMBERSHIP_LAG && selects_only_absent_nodes(ctx, &key.label_selector) => InfeasibleAction::Fail(
             format!("every node that {} names is dead, is leaving, or is not in this cluster", key.label_selector),
         ),
-        _ if class.has_warned || class.is_feasible() || waited < WARN_AFTER => InfeasibleAction::Wait,
+        _ if class.has_warned || class.is_feasible() || waited < WARN_OF_INFEASIBLE_AFTER => InfeasibleAction::Wait,
         _ => InfeasibleAction::Warn(format!(
             "No node has {}, so work that needs it is waiting. Add such a node, or ask for less.",
             needs()

@@ -11,25 +11,13 @@ use std::time::Duration;
 
 use crate::protocol::ids::FunctionId;
 use crate::protocol::time::Time;
-use crate::protocol::timing::TICK;
+use crate::protocol::timing::{
+    DEAR_TO_MOVE_FROM, KEEP_TASKS_IN_COLUMN_FOR, KEEP_TASKS_ON_NODE_FOR, LEAST_BATCH_WORK, LEAST_WORKER_START, TICK,
+};
 
-/// The expected run time that may be on its way to one slot, or waiting for it.
-pub(super) const WINDOW: Duration = Duration::from_millis(8);
-/// An idle slot is given at least this much work at once, if that much is queued.
-pub(super) const LEAST_BATCH_WORK: Duration = Duration::from_micros(500);
-/// The tasks that were queued for a node, because it has their inputs, are not recalled or stolen by another column
-/// while the node is expected to finish them within this time.
-const KEEP_TASKS_ON_NODE_FOR: Duration = Duration::from_secs(2);
-/// The tasks that were queued for a node go only to that node's column of the grid, until the node has finished none of
-/// them for this long. It must then be running a long task, so any idle node may take the rest.
-const KEEP_TASKS_IN_COLUMN_FOR: Duration = Duration::from_secs(20);
-/// A reader whose inputs take this long to send waits for a suspect node. Most suspicions on a busy cluster are false, and
-/// each would otherwise send all that node's inputs across the network, which overloads more nodes.
-pub(super) const DEAR_TO_MOVE_FROM: Duration = Duration::from_millis(250);
 /// Starting a worker on another node takes about this many times as long as a task's round trip, on an idle cluster and on
 /// a saturated one alike.
 const ROUND_TRIPS_PER_WORKER_START: u32 = 8;
-const LEAST_WORKER_START: Duration = Duration::from_millis(100);
 
 /// What a task would lose by leaving the node that it was queued for.
 #[derive(Clone, Copy, Debug)]

@@ -16,9 +16,8 @@ use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
 use crate::protocol::task::{Constraint, Strategy, Template};
 use crate::protocol::time::Time;
+use crate::protocol::timing::{LEAST_SPARSE_WORK, OWNERS_TIME_PER_TASK, SPARSE_BURST};
 
-/// This is less than any owner spends on a task, so that the fan-out limit never leaves an owner short of slots.
-const OWNERS_TIME_PER_TASK: Duration = Duration::from_micros(2);
 const LEAST_FAN_OUT_SLOTS: u32 = 32;
 /// A class that has had more functions than this has no fan-out limit.
 const MOST_FUNCTIONS: usize = 8;
@@ -31,10 +30,6 @@ const MOST_OVERTAKES: u32 = 8;
 const PLACES_CONTESTED: usize = 16;
 /// Short tasks are sparse if they would keep one worker busy for at most one part in this many.
 const SPARSE_IDLENESS: u32 = 10;
-/// Sparse tasks may come in bursts of this much work, which is less than it takes to start a worker.
-const SPARSE_BURST: Duration = Duration::from_millis(16);
-/// What the briefest task counts for in such a burst.
-const LEAST_SPARSE_WORK: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct ClassKey {

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use crate::Map;
 use crate::protocol::ids::FunctionId;
+use crate::protocol::timing::SHORT_TASK_BELOW;
 
-/// A task that is shorter than this takes less time than starting a worker for it.
-const SHORT: Duration = Duration::from_millis(5);
 const MOST_ESTIMATES: usize = 4096;
 
 #[derive(Debug, Default)]
@@ -26,7 +25,7 @@ impl Estimates {
 
     /// What the function takes when nothing else wants the core, if that is short.
     pub fn if_short(&self, function: FunctionId) -> Option<Duration> {
-        Some(self.0.get(&function)?.undisturbed).filter(|&time| time < SHORT)
+        Some(self.0.get(&function)?.undisturbed).filter(|&time| time < SHORT_TASK_BELOW)
     }
 
     /// Updates a function's estimates with the run time of one more task.

@@ -13,7 +13,7 @@ use super::class::{ClassKey, SchedulingClass};
 use crate::owner::session::Context;
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::time::Time;
-use crate::protocol::timing::TICK;
+use crate::protocol::timing::{HELP_LATE_READERS_FOR, LEAST_GAIN_FROM_A_HELPER};
 
 /// A reader is late if it would end after this many times the usual node's time.
 const LATE_BY: f64 = 1.5;
@@ -21,9 +21,7 @@ const LATE_BY: f64 = 1.5;
 const FETCHING_SLOWER_BY: u32 = 3;
 /// It moves if a helper would end it this many times sooner. The margin is for what it costs the makers.
 const SOONER_BY: u32 = 2;
-const LEAST_GAIN: Duration = TICK;
 const HELPER_SLOWER_BY: u32 = 2;
-const HELP_FOR: Duration = TICK.saturating_mul(4);
 const MOST_AT_ONCE: usize = 1024;
 
 pub(super) fn share_out_late_readers(ctx: &mut Context, key: &ClassKey, class: &mut SchedulingClass) {
@@ -64,7 +62,7 @@ fn find_late_readers(now: Time, class: &SchedulingClass) -> Option<(Vec<usize>, 
         let (pace, at_helper) =
             (reading.pace(now), usual_pace * node.slots + reading.time_to_send * FETCHING_SLOWER_BY);
         let late_from = usual_time.mul_f64(LATE_BY).saturating_sub(reading.time(now));
-        let least = late_from.max(at_helper * SOONER_BY).max(LEAST_GAIN);
+        let least = late_from.max(at_helper * SOONER_BY).max(LEAST_GAIN_FROM_A_HELPER);
         let ends = (node.slots + 1..=node.backlog() as u32).rev().map(|nth| pace * nth);
         movable.extend(ends.take_while(|&end| end > least).take(MOST_AT_ONCE).map(|end| (end, at_helper, position)));
     }
@@ -73,7 +71,7 @@ fn find_late_readers(now: Time, class: &SchedulingClass) -> Option<(Vec<usize>, 
     for (nth, (end, at_helper, position)) in movable.into_iter().enumerate() {
         // Helpers are given a little at a time, since others will be free soon.
         if nth >= helpers.len()
-            && work.checked_div(helpers.len() as u32).is_none_or(|it| it > HELP_FOR.min(end / SOONER_BY))
+            && work.checked_div(helpers.len() as u32).is_none_or(|it| it > HELP_LATE_READERS_FOR.min(end / SOONER_BY))
         {
             break;
         }

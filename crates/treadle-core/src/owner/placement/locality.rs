@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::capacity::{Column, DEAR_TO_MOVE_FROM, NodeCapacity};
+use super::capacity::{Column, NodeCapacity};
 use super::class::{Preference, SchedulingClass};
 use super::sinks::SENT_BYTES_PER_SECOND;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::protocol::ids::{NodeId, ObjectId};
 use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::timing::DEAR_TO_MOVE_FROM;
 
 /// It is not worth going to a node for less input than this.
 const LOCAL_FROM_BYTES: u64 = 64 << 10;

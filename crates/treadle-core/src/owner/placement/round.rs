@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use super::capacity::{NodeCapacity, WINDOW};
+use super::capacity::NodeCapacity;
 use super::class::{ClassKey, SchedulingClass};
 use super::demand::{DECLARE_FROM_TASKS, DIVIDE_FROM_NODES};
 use super::quarantine::filling_order;
@@ -19,20 +19,12 @@ use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::task::{Kind, Strategy};
+use crate::protocol::timing::{LEAST_TASK_WORK, MOST_TASK_WORK, SLOT_WINDOW, SPILL_BACK_FROM, WORK_PER_KIB};
 
-/// A task counts for its expected run time in a node's window, within these bounds. The upper bound makes four long tasks
-/// for each slot: one running, one that its worker has in hand, one whose result is being replicated, and one whose inputs
-/// are on their way.
-const LEAST_WORK: Duration = Duration::from_micros(20);
-const MOST_WORK: Duration = Duration::from_millis(2);
-/// A node keeps the arguments and the small inputs of queued tasks in memory, so each KiB counts for at least this much.
-const WORK_PER_KIB: Duration = Duration::from_micros(4);
-/// Readers that would not be given to another node count for this many times less, down to `MOST_WORK / READERS_GO_DEEPER_BY`.
+/// Readers that would not be given to another node count for this many times less, down to `MOST_TASK_WORK / READERS_GO_DEEPER_BY`.
 /// Otherwise a node runs a few, and gives its slot to another job's long task while the next few are on their way.
 const READERS_WORK_DIVISOR: u32 = 64;
 const READERS_GO_DEEPER_BY: u32 = 8;
-/// A task this long is worth an idle node, even at the price of starting a worker there.
-const SPILL_BACK_FROM: Duration = Duration::from_millis(20);
 /// The most spillbacks of one task. In a spillback, a node hands a task back unstarted because another node might be
 /// idle.
 const MOST_SPILLBACKS: u8 = 2;
@@ -77,7 +69,7 @@ impl Pass {
                 false
             }
             Self::BusyAnywhere if capacity.is_lagging => false,
-            Self::BusyPreferred | Self::BusyAnywhere => capacity.has_less_work_than(WINDOW),
+            Self::BusyPreferred | Self::BusyAnywhere => capacity.has_less_work_than(SLOT_WINDOW),
             Self::IdlePreferred | Self::IdleAnywhere | Self::IdleSteal => capacity.would_start_at_once(),
         }
     }
@@ -202,12 +194,12 @@ impl Placement {
         let estimate = self.estimates.usual(function);
         // A task that cannot be tried again is not left waiting on a node, because that node might die.
         let fills_window = !task.may_retry || task.template.kind == Kind::Actor || is_first_of_stage;
-        let expected = estimate.unwrap_or(MOST_WORK).max(WORK_PER_KIB * (bytes >> 10));
+        let expected = estimate.unwrap_or(MOST_TASK_WORK).max(WORK_PER_KIB * (bytes >> 10));
         let is_reader = !round.pass().is_for_anywhere() && class.nodes[position].keeps_readers();
-        let most_work = estimate.filter(|_| is_reader).map_or(MOST_WORK, |_| {
-            (expected / READERS_WORK_DIVISOR).clamp(MOST_WORK / READERS_GO_DEEPER_BY, MOST_WORK)
+        let most_work = estimate.filter(|_| is_reader).map_or(MOST_TASK_WORK, |_| {
+            (expected / READERS_WORK_DIVISOR).clamp(MOST_TASK_WORK / READERS_GO_DEEPER_BY, MOST_TASK_WORK)
         });
-        let work = if fills_window { WINDOW } else { expected.clamp(LEAST_WORK, most_work) };
+        let work = if fills_window { SLOT_WINDOW } else { expected.clamp(LEAST_TASK_WORK, most_work) };
         let has_choice = round.pass() == Pass::IdleAnywhere && class.nodes.len() > 1;
         let is_long = |usual| usual >= SPILL_BACK_FROM && self.estimates.if_short(function).is_none();
         let may_spill_back = has_choice && task.spillbacks < MOST_SPILLBACKS && estimate.is_none_or(is_long);

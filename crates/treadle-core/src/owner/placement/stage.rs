@@ -22,8 +22,8 @@ use crate::protocol::resources::UNIT;
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, HOME_SETTLES_IN, LONGEST_PAUSE_IN_A_STAGE,
-    STRIPE_IS_LATE_AFTER, TICK, WAIT_FOR_MORE_SHAPES,
+    ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, FORGET_STAGE_AFTER, HOME_SETTLES_IN,
+    LONGEST_PAUSE_IN_A_STAGE, STRIPE_IS_LATE_AFTER, TICK, WAIT_FOR_MORE_SHAPES,
 };
 use crate::{Map, Set};
 
@@ -50,7 +50,6 @@ const LEAST_MOVE_BYTES: u64 = 32 << 10;
 /// A task that runs for this many times as long as its result takes to send gains from more makers. The run time includes
 /// waiting for a core that is busy receiving, so the margin is wide.
 const CPU_BOUND_FROM: f64 = 8.0;
-const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(super) struct Stage {
@@ -226,7 +225,7 @@ impl Stage {
     }
 
     pub fn is_over(&self, now: Time) -> bool {
-        !self.has_tasks() && now - self.used_at >= FORGET_AFTER
+        !self.has_tasks() && now - self.used_at >= FORGET_STAGE_AFTER
     }
 
     /// The first results come while tasks are still being submitted. Most shuffles have as many writers as readers.

@@ -1,7 +1,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::capacity::WINDOW;
 use super::{Placement, ReadyTask, Room};
 use crate::Set;
 use crate::owner::objects::{Objects, RecordState};
@@ -14,6 +13,7 @@ use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::striping::{ResultShape, Striping};
 use crate::protocol::task::{Kind, Returns, Strategy, Template};
+use crate::protocol::timing::SLOT_WINDOW;
 
 fn room(work: Duration) -> Room {
     Room { work, strategy: Strategy::Default }
@@ -66,7 +66,7 @@ fn idle_slots_are_filled_first_and_no_node_is_sent_more_than_its_window() {
     let mut scheduler = Scheduler::new(Strategy::Default);
     let nodes = scheduler.place(100, &[]);
     assert_eq!((nodes[..4].iter().collect::<Set<_>>().len(), nodes.len()), (4, 16));
-    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, sample_node(3), room(WINDOW / 4), None);
+    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, sample_node(3), room(SLOT_WINDOW / 4), None);
     assert_eq!(scheduler.place(0, &[]), [sample_node(3)]);
 }
 
@@ -96,7 +96,7 @@ fn a_task_that_waits_on_a_full_node_is_recalled_once_another_node_is_idle() {
             .collect::<Vec<_>>()
     };
     assert_eq!(recalls(&mut scheduler), []);
-    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, nodes[1], room(WINDOW / 4), None);
+    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, nodes[1], room(SLOT_WINDOW / 4), None);
     assert_eq!(recalls(&mut scheduler), [nodes[0]]);
 }
 
@@ -115,7 +115,7 @@ fn a_task_that_is_tied_to_a_node_is_unschedulable_after_its_death_but_not_during
 fn a_node_whose_slow_worker_has_started_has_the_next_turn_at_spread_tasks() {
     let mut scheduler = Scheduler::new(Strategy::Spread);
     let cold = scheduler.place(1, &[]);
-    let room = Room { work: WINDOW / 4, strategy: Strategy::Spread };
+    let room = Room { work: SLOT_WINDOW / 4, strategy: Strategy::Spread };
     scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, cold[0], room, None);
     scheduler.placement.readmit(cold[0]);
     assert_eq!(scheduler.place(1, &[]), [cold[0]]);
@@ -190,7 +190,7 @@ fn a_task_that_selects_nodes_by_id_is_unschedulable_once_all_are_dead_but_not_wh
 fn a_drivers_short_tasks_wait_for_their_warm_worker_but_a_workers_do_not() {
     for (ctx, expected_nodes) in [(Context::sample_driver(), 1), (Context::sample_worker(), 4)] {
         let mut scheduler = Scheduler { ctx, ..Scheduler::new(Strategy::Default) };
-        let (first, took) = (scheduler.place(1, &[])[0], WINDOW / 4);
+        let (first, took) = (scheduler.place(1, &[])[0], SLOT_WINDOW / 4);
         scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, first, room(took), Some(took));
         scheduler.placement.note_run_time(scheduler.template.function, took);
         assert_eq!(scheduler.place(4, &[]).iter().collect::<Set<_>>().len(), expected_nodes);

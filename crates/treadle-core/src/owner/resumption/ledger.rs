@@ -5,7 +5,6 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
@@ -20,11 +19,10 @@ use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resume::{KEEPERS, RunRequest, RunState};
 use crate::protocol::striping::Striping;
 use crate::protocol::time::Time;
+use crate::protocol::timing::LEDGER_PAGE_EVERY;
 use crate::protocol::wire::{self, Blob};
 use crate::{Map, Set};
 
-/// The results of this long share a page.
-const PAGE_EVERY: Duration = Duration::from_millis(10);
 /// Keepers cannot spill a ledger, so it ends at this size, which is about a million entries.
 const MOST_BYTES: usize = 64 << 20;
 
@@ -117,7 +115,7 @@ impl Ledger {
         }
         let page = Blob::from(wire::to_bytes(&mem::take(&mut self.open_page)));
         self.keepers.iter().for_each(|&node| send(ctx, node, RunRequest::KeepPage(self.pages.len(), page.clone())));
-        (self.bytes, self.next_page_at) = (self.bytes + page.len(), ctx.now() + PAGE_EVERY);
+        (self.bytes, self.next_page_at) = (self.bytes + page.len(), ctx.now() + LEDGER_PAGE_EVERY);
         self.pages.push(page);
     }
 

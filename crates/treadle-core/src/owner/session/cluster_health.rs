@@ -6,7 +6,6 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::blackouts::HealthReportGaps;
 use super::link::Lag;
@@ -14,11 +13,8 @@ use crate::protocol::frame::HealthReport;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{LATE_AFTER, LOSS_DEADLINE, SMALL_READ_DEADLINE, SUSPECT_AFTER};
+use crate::protocol::timing::{JUDGED_AFTER_A_MOVE, LOSS_DEADLINE, SMALL_READ_DEADLINE, SUSPECT_AFTER};
 use crate::{Map, Set};
-
-/// How long a driver's new node needs to find out afresh whether the driver's old node answers.
-const JUDGED_AFTER_A_MOVE: Duration = SUSPECT_AFTER.saturating_add(LATE_AFTER);
 
 /// Which kinds of endpoint have changed in health or status since the components last acted on that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

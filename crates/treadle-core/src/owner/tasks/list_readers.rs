@@ -6,7 +6,6 @@
 //! they have made no progress for a while, twice as many are sent.
 
 use std::iter;
-use std::time::Duration;
 
 use super::Tasks;
 use super::state::table::{Task, TaskState};
@@ -15,14 +14,12 @@ use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::protocol::ids::{NodeId, RecordId, Span};
 use crate::protocol::task::Kind;
+use crate::protocol::timing::{LEAST_PATIENCE_WITH_A_LIST, MOST_PATIENCE_WITH_A_LIST};
 
 /// A task that is passed a longer list of refs most likely reads those refs itself, as a reducer does.
 const LONGEST_SHORT_LIST: usize = 8;
 /// A list that is too large to travel with its task is looked for in this many of the task's inputs.
 const INPUTS_SEARCHED: usize = 8;
-/// A list counts as stalled after twice the usual run time of the task that it waits for, within these bounds.
-const LEAST_PATIENCE: Duration = Duration::from_secs(2);
-const MOST_PATIENCE: Duration = Duration::from_secs(60);
 const LONGEST_CHAIN_FOLLOWED: usize = 64;
 /// Releasing a task takes a pass over its list, so one poll releases only this many.
 const RELEASED_AT_ONCE: usize = 32;
@@ -137,7 +134,7 @@ impl Tasks {
         let chain = iter::successors(Some(oldest), |&id| self.first_awaited_by(ctx, objects, id));
         let root = chain.take(LONGEST_CHAIN_FOLLOWED).last().unwrap_or(oldest);
         let usual = self.table.get(root).and_then(|task| placement.estimate(task.template.function).0);
-        let patience = (2 * usual.unwrap_or_default()).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        let patience = (2 * usual.unwrap_or_default()).clamp(LEAST_PATIENCE_WITH_A_LIST, MOST_PATIENCE_WITH_A_LIST);
         let backlog = (list.iter().filter(|span| is_pending(objects, span)).count(), root);
         self.readers_to_release.extend(self.early_readers.widen_if_stalled(ctx.now(), backlog, patience));
     }

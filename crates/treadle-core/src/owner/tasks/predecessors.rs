@@ -4,8 +4,6 @@
 //! attempt does not wait for such a name, since it may mean to catch the error and use the holder. But if it fails for that, it
 //! runs once more when the earlier process has gone, or has been waited for in vain.
 
-use std::time::Duration;
-
 use super::Tasks;
 use super::state::table::TaskState;
 use crate::Map;
@@ -16,9 +14,7 @@ use crate::protocol::member::Health;
 use crate::protocol::message::AttemptResult;
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
-
-/// A process that has left an endless call never exits, and callers must get an answer all the same.
-const LONGEST_WAIT: Duration = Duration::from_secs(45);
+use crate::protocol::timing::LONGEST_WAIT_FOR_PREDECESSOR;
 
 #[derive(Debug, Default)]
 pub(super) struct Predecessors {
@@ -92,11 +88,13 @@ impl Tasks {
     pub(super) fn await_predecessor(&mut self, ctx: &mut Context, id: RecordId, worker: Option<OwnerId>) {
         let template = &self.table[id].template;
         let processes = [self.predecessors.latest.remove(&id), worker.filter(|_| template.kind == Kind::Actor)];
-        self.predecessors.awaited.insert(id, (ctx.now() + LONGEST_WAIT, processes.into_iter().flatten().collect()));
+        self.predecessors
+            .awaited
+            .insert(id, (ctx.now() + LONGEST_WAIT_FOR_PREDECESSOR, processes.into_iter().flatten().collect()));
         ctx.warn(format!(
             "{} ({id}) found a name taken when it was started again. It runs once more when its earlier process has exited, \
              which waits for the tasks and calls that it submitted, or after {} s. To avoid that wait, make the name unique.",
-            template.name, LONGEST_WAIT.as_secs()
+            template.name, LONGEST_WAIT_FOR_PREDECESSOR.as_secs()
         ));
     }
 

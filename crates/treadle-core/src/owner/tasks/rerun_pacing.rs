@@ -6,7 +6,6 @@
 //! need a result that only its code names, so whenever nothing has been made for a while, one more is admitted.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use super::Tasks;
 use crate::Map;
@@ -16,9 +15,9 @@ use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::protocol::ids::{InputListId, RecordId};
 use crate::protocol::time::Time;
+use crate::protocol::timing::LEAST_PATIENCE_WITH_RERUNS;
 
 const GATHERS_FROM_INPUTS: usize = 4;
-const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct RerunPacing {
@@ -78,7 +77,7 @@ impl Tasks {
             }
             self.pacing.admitted.insert(list, (bytes, Set::default()));
             self.pacing.admitted_bytes += bytes;
-            self.pacing.stalls_at = self.pacing.stalls_at.max(ctx.now() + LEAST_PATIENCE);
+            self.pacing.stalls_at = self.pacing.stalls_at.max(ctx.now() + LEAST_PATIENCE_WITH_RERUNS);
         }
         let RerunPacing { admitted, needed, needed_lists, .. } = &mut self.pacing;
         admitted.entry(list).or_default().1.insert(record.task());
@@ -97,7 +96,7 @@ impl Tasks {
     pub(super) fn note_progress_of_reruns(&mut self, ctx: &Context, placement: &Placement, id: RecordId) {
         if !self.pacing.admitted.is_empty() && self.pacing.needed.contains(&id) {
             let usual = placement.estimate(self.table[id].template.function).0.unwrap_or_default();
-            self.pacing.stalls_at = self.pacing.stalls_at.max(ctx.now() + LEAST_PATIENCE.max(2 * usual));
+            self.pacing.stalls_at = self.pacing.stalls_at.max(ctx.now() + LEAST_PATIENCE_WITH_RERUNS.max(2 * usual));
         }
     }
 

@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::Tasks;
 use super::state::in_flight::AttemptInFlight;
@@ -15,9 +14,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, RecordId};
 use crate::protocol::time::Time;
-
-/// An input list reports only its worst record, which may have been read. So no event tells of the others.
-const REVIEW_EVERY: Duration = Duration::from_secs(1);
+use crate::protocol::timing::REVIEW_UNREAD_INPUTS_EVERY;
 
 #[derive(Debug, Default)]
 pub(super) struct UnreadInputs {
@@ -35,7 +32,7 @@ impl Tasks {
     pub fn review_unread_inputs(&mut self, ctx: &Context) {
         let UnreadInputs { positions, next_review_at } = &mut self.unread_inputs;
         if !positions.is_empty() && ctx.now() >= *next_review_at {
-            *next_review_at = ctx.now() + REVIEW_EVERY;
+            *next_review_at = ctx.now() + REVIEW_UNREAD_INPUTS_EVERY;
             positions.retain(|id, _| self.in_flight.of(id.record.serial).iter().any(|it| it.attempt == id.attempt));
             self.to_advance.extend(positions.keys().map(|id| id.record.serial));
         }

@@ -11,9 +11,8 @@ use crate::protocol::ids::{AttemptId, FunctionId, OwnerId, RecordId};
 use crate::protocol::message::{AttemptReport, AttemptResult, Batch, Execution, OwnerToNode};
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
+use crate::protocol::timing::HAND_BACK_AFTER;
 
-/// Queued functions are handed back when the running one has taken this much longer than twice the expected time.
-const HAND_BACK_AFTER: Duration = Duration::from_millis(3);
 /// With fewer queued calls than this, an actor sends each result before it starts the next call, in case it then crashes.
 const BATCH_RESULTS_FROM_CALLS: usize = 8;
 

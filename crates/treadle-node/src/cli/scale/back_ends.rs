@@ -8,12 +8,11 @@ use std::{env, fs, io};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::{Value, json};
+use treadle_node::timing::MACHINE_LISTING_LIMIT;
 
 use super::planner::{Listed, Listing};
 use super::{JOIN_VARIABLE, MACHINE_LABEL, MACHINE_VARIABLE};
 use crate::cli::Error;
-
-const LISTING_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub enum BackEnd {
@@ -87,7 +86,7 @@ impl BackEnd {
             Self::Slurm(_) => {
                 let jobs = output_of(
                     unfiltered("SQUEUE_", &["squeue", "--me", "--all", "--noheader", "--format=%T %j"]),
-                    LISTING_LIMIT,
+                    MACHINE_LISTING_LIMIT,
                 )?;
                 let state_of = |state| match state {
                     "PENDING" | "CONFIGURING" => Listed::Queued,
@@ -100,7 +99,7 @@ impl BackEnd {
             Self::Kubernetes(template) => {
                 let pods = output_of(
                     kubectl(template, &["get", "pods", "--output=json", "--selector", MACHINE_LABEL]),
-                    LISTING_LIMIT,
+                    MACHINE_LISTING_LIMIT,
                 )?;
                 let unreadable = || Error::BackEnd { program: "kubectl".into(), cause: "it listed no Pods".into() };
                 let pods: Value = serde_json::from_str(&pods).map_err(|_| unreadable())?;

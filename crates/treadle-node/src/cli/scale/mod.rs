@@ -19,6 +19,7 @@ use std::{io, thread};
 use treadle_core::protocol::labels::Labels;
 use treadle_core::protocol::resources::{CPU, GPU, MEMORY, Resources};
 use treadle_net::now;
+use treadle_node::timing::BETWEEN_SCALER_LOOKS;
 
 use self::back_ends::BackEnd;
 use self::planner::{Action, Listed, Look, Planner, Policy, Pool};
@@ -32,7 +33,6 @@ use super::{Error, labels, say_meanwhile};
 pub const MACHINE_LABEL: &str = "treadle/machine";
 pub const MACHINE_VARIABLE: &str = "TREADLE_MACHINE_NAME";
 const JOIN_VARIABLE: &str = "TREADLE_JOIN";
-const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 const LONGEST_POOL_NAME: usize = 40;
 /// Until one of the pool's nodes has been seen, it is taken to have this much memory, so that one is enough for any need.
 const AMPLE_BYTES: u64 = 1 << 48;
@@ -164,7 +164,7 @@ impl Scaler {
                 tell!("warning: nothing is started or stopped for now, because {obstacle}");
             }
             last_obstacle = obstacle;
-            thread::sleep(BETWEEN_LOOKS);
+            thread::sleep(BETWEEN_SCALER_LOOKS);
         }
     }
 

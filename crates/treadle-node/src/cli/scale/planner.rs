@@ -10,11 +10,10 @@ use std::time::Duration;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::time::Time;
+use treadle_node::timing::RETRY_SCALING_AFTER;
 
 use super::sizing::{self, Limits, Offer, Usage};
 
-/// The pause before a start or a stop that has failed is tried again.
-pub const RETRY_AFTER: Duration = Duration::from_secs(15);
 const NEVER: Time = Time(u64::MAX);
 const NOT_JOINED: &str = "it has not joined within --start-timeout";
 
@@ -188,7 +187,7 @@ impl Planner {
                 }
                 self.failed_at = Some(now);
             }
-            Action::Stop(machine, _) => _ = self.stopping.insert(machine.clone(), now + RETRY_AFTER),
+            Action::Stop(machine, _) => _ = self.stopping.insert(machine.clone(), now + RETRY_SCALING_AFTER),
             Action::Drain(_) | Action::Forget(_) | Action::ReportFailure(_) => {}
         }
     }
@@ -263,7 +262,7 @@ impl Planner {
             .max
             .saturating_sub(look.usage.size() + absent + unstopped + look.absent_unmanaged + self.starting.len());
         // After a failure, single machines test whether starting works again.
-        let may_test = |failed_at| usize::from(now - failed_at >= RETRY_AFTER && self.starting.is_empty());
+        let may_test = |failed_at| usize::from(now - failed_at >= RETRY_SCALING_AFTER && self.starting.is_empty());
         let count = wanted.min(room).min(self.failed_at.map_or(usize::MAX, may_test));
         let is_taken = |it: &String| {
             look.members.contains_key(it)
@@ -287,7 +286,7 @@ impl Planner {
             return None;
         }
         let must_wait = look.may_have_unseen_node(machine);
-        let again_at = if look.listing.is_some() { now + RETRY_AFTER } else { NEVER };
+        let again_at = if look.listing.is_some() { now + RETRY_SCALING_AFTER } else { NEVER };
         self.starting.remove(machine);
         self.stopping.insert(machine.to_owned(), if must_wait { now } else { again_at });
         (!must_wait).then(|| Action::Stop(machine.to_owned(), why))

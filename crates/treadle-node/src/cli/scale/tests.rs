@@ -5,8 +5,9 @@ use treadle_core::protocol::ids::{NodeId, OwnerId, RecordId, Zone};
 use treadle_core::protocol::member::MemberStatus::{self, Alive, Dead, Draining, Silent};
 use treadle_core::protocol::resources::{CPU, GPU, Resources};
 use treadle_core::protocol::time::Time;
+use treadle_node::timing::RETRY_SCALING_AFTER;
 
-use super::planner::{Action, Listed, Look, Planner, Policy, Pool, RETRY_AFTER};
+use super::planner::{Action, Listed, Look, Planner, Policy, Pool};
 use super::sizing::{Limits, Offer, Origin, Sizing, Usage, WorkingNode, size};
 
 const LIMITS: Limits = Limits { min: 1, max: 5, fill_percent: 80 };
@@ -221,7 +222,7 @@ fn the_operators_own_nodes_count_towards_the_greatest_size_while_they_do_not_ans
 
 #[test]
 fn after_a_failed_start_machines_are_tried_one_at_a_time_until_one_joins() {
-    let (mut planner, retry) = (planner(0), 1 + RETRY_AFTER.as_secs());
+    let (mut planner, retry) = (planner(0), 1 + RETRY_SCALING_AFTER.as_secs());
     let steps = [0, 1, 2, retry].map(|it| plan(&mut planner, it, &look(&[], 3, Some(&[]))));
     assert_eq!(steps, ["start m1, start m2", "report m1, report m2", "", "start m1"]);
     let joined = look(&[Alive], 4, Some(&[("m1", Listed::Running)]));
@@ -240,7 +241,7 @@ fn a_stop_that_failed_is_tried_again() {
     let (mut planner, look) = (planner(0), look(&[Dead], 0, None));
     let stop = planner.plan(at(0), &look).remove(0);
     planner.on_failed(at(0), &stop);
-    assert_eq!([1, RETRY_AFTER.as_secs(), 99].map(|it| plan(&mut planner, it, &look)), ["", "stop m1", ""]);
+    assert_eq!([1, RETRY_SCALING_AFTER.as_secs(), 99].map(|it| plan(&mut planner, it, &look)), ["", "stop m1", ""]);
 }
 
 #[test]

@@ -12,7 +12,6 @@ mod shared_status;
 mod targets;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, StatusCode, Uri};
@@ -28,14 +27,13 @@ use treadle_net::token::{Refusal, Scope};
 
 pub use self::shared_status::SharedStatus;
 use super::Context;
-use super::accept::PAUSE_AFTER_FAILURE;
 use super::connection_limiter::ConnectionLimiter;
+use crate::timing::{PAUSE_AFTER_FAILED_ACCEPT, TIME_FOR_AN_HTTP_REQUEST};
 
 const MOST_CONNECTIONS: usize = 128;
 const LONGEST_REQUEST: usize = 16 << 10;
 /// The kernel would otherwise keep megabytes of each unread response, which count against the node's memory.
 const SEND_BUFFER_BYTES: usize = 64 << 10;
-const TIME_FOR_A_REQUEST: Duration = Duration::from_secs(10);
 
 pub async fn serve(listener: TcpListener, context: Arc<Context>) {
     let routes = Router::new()
@@ -47,11 +45,11 @@ pub async fn serve(listener: TcpListener, context: Arc<Context>) {
         .merge(dashboard::routes(context))
         .fallback((StatusCode::NOT_FOUND, "Nothing is here. `treadle dashboard` prints a link to the dashboard.\n"));
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(TIME_FOR_A_REQUEST).max_buf_size(LONGEST_REQUEST);
+    http.timer(TokioTimer::new()).header_read_timeout(TIME_FOR_AN_HTTP_REQUEST).max_buf_size(LONGEST_REQUEST);
     let mut connections = ConnectionLimiter::new(MOST_CONNECTIONS);
     loop {
         let Ok((socket, from)) = listener.accept().await else {
-            sleep(PAUSE_AFTER_FAILURE).await;
+            sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
             continue;
         };
         let _ = rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES);

@@ -17,15 +17,10 @@ use treadle_core::protocol::member::{Member, MemberState};
 use super::Context;
 use crate::daemon::admin::{self, NodeStatus, Reply, Request};
 use crate::overview::Overview;
+use crate::timing::{
+    OVERVIEW_REQUEST_SPACING, OVERVIEW_REQUEST_TIMEOUT, OVERVIEW_SESSION_LINGERS_FOR, SHORTEST_OVERVIEW_PERIOD,
+};
 
-/// A session ends this long after the last overview was built.
-const SESSION_LINGERS_FOR: Duration = Duration::from_secs(6);
-/// The least time between two requests to one node, and between two overviews.
-const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
-/// The least time between two requests to any nodes. Each node of a larger cluster is therefore polled less often, and
-/// the cost to this node stays the same.
-const SPACING: Duration = Duration::from_millis(2);
-const TIMEOUT: Duration = Duration::from_secs(2);
 const QUEUE: usize = 64;
 
 type Viewer = oneshot::Sender<Arc<Snapshot>>;
@@ -83,12 +78,12 @@ impl PollingSession {
             tokio::select! {
                 Some(answer) = self.answers.1.recv() => self.take(answer),
                 viewer = viewers.recv() => {
-                    if latest.1.elapsed() >= SHORTEST_PERIOD {
+                    if latest.1.elapsed() >= SHORTEST_OVERVIEW_PERIOD {
                         latest = (self.overview().await?, Instant::now());
                     }
                     let _ = viewer?.send(latest.0.clone());
                 }
-                () = sleep_until(latest.1 + SESSION_LINGERS_FOR) => return Some(()),
+                () = sleep_until(latest.1 + OVERVIEW_SESSION_LINGERS_FOR) => return Some(()),
             }
         }
     }
@@ -115,12 +110,12 @@ impl PollingSession {
         self.node_statuses.retain(|node, _| living.contains_key(node));
         while self.tasks.try_join_next().is_some() {}
 
-        let period = SHORTEST_PERIOD.max(SPACING * living.len() as u32);
+        let period = SHORTEST_OVERVIEW_PERIOD.max(OVERVIEW_REQUEST_SPACING * living.len() as u32);
         let newcomers: Vec<_> = living.keys().copied().filter(|node| !self.pollers.contains_key(node)).collect();
         for (nth, node) in newcomers.iter().enumerate() {
             let (context, member, answers) = (self.context.clone(), living[node].clone(), self.answers.0.clone());
             let poller = NodePoller { context, member, answers, link: None };
-            self.pollers.insert(*node, self.tasks.spawn(poller.run(SPACING * nth as u32, period)));
+            self.pollers.insert(*node, self.tasks.spawn(poller.run(OVERVIEW_REQUEST_SPACING * nth as u32, period)));
         }
         newcomers
     }
@@ -144,7 +139,7 @@ impl NodePoller {
     async fn run(mut self, delay: Duration, period: Duration) {
         sleep(delay).await;
         loop {
-            let node_status = timeout(TIMEOUT, self.ask()).await.ok().flatten();
+            let node_status = timeout(OVERVIEW_REQUEST_TIMEOUT, self.ask()).await.ok().flatten();
             let _ = self.answers.send((self.member.id, node_status)).await;
             sleep(period).await;
         }

@@ -4,7 +4,6 @@
 //! status, and a pause after each leaves the loop most of its time, however many requests there are.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
@@ -12,10 +11,10 @@ use tokio::time::{Instant, sleep};
 use super::MOST_CONNECTIONS;
 use crate::daemon::admin::NodeStatus;
 use crate::daemon::inbox::Inbox;
+use crate::timing::LONGEST_STATUS_PAUSE;
 
 /// The pause is this many times as long as the status took, up to the limit.
 const PAUSE_FACTOR: u32 = 4;
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct SharedStatus(mpsc::Sender<oneshot::Sender<Arc<NodeStatus>>>);
@@ -29,7 +28,7 @@ impl SharedStatus {
                 let asked_at = Instant::now();
                 let Some(status) = inbox.node_status().await.map(Arc::new) else { return };
                 callers.drain(..).for_each(|caller| drop(caller.send(status.clone())));
-                sleep((asked_at.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE)).await;
+                sleep((asked_at.elapsed() * PAUSE_FACTOR).min(LONGEST_STATUS_PAUSE)).await;
             }
         });
         Self(sender)

@@ -8,7 +8,6 @@ use std::mem;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,12 +18,10 @@ use super::copy_search::CopySearch;
 use super::losses::{Losses, Lost};
 use super::members::status_of;
 use super::messages::JobRequest;
-use super::routed::{self, TIME_TO_ANSWER};
+use super::routed;
 use super::statements::Statement;
 use crate::daemon::Context;
-
-const LONGEST_WAIT_FOR_SEARCH: Duration = Duration::from_secs(4);
-const LOOK_FOR_REMOVAL_EVERY: Duration = Duration::from_millis(200);
+use crate::timing::{JOB_REQUEST_ANSWERED_WITHIN, LONGEST_WAIT_FOR_FILE_SEARCH, LOOK_FOR_REMOVAL_EVERY};
 
 /// Speaks for this node to the node of one driver's command.
 #[derive(Debug)]
@@ -105,7 +102,7 @@ impl Custodian {
         if self.is_overdue.load(Ordering::SeqCst) || self.search.try_lock().is_ok_and(|mut it| it.is_current()) {
             return;
         }
-        if timeout(LONGEST_WAIT_FOR_SEARCH, tokio::spawn(self.clone().account_for_files())).await.is_err() {
+        if timeout(LONGEST_WAIT_FOR_FILE_SEARCH, tokio::spawn(self.clone().account_for_files())).await.is_err() {
             lock(&self.at_risk).get_or_insert(Lost::Unknown);
             self.is_overdue.store(true, Ordering::SeqCst);
             tokio::spawn(self.clone().account_for_files());
@@ -145,7 +142,8 @@ impl Custodian {
         if home == context.member.id {
             context.jobs.statements.take(statement);
         } else if status_of(&context.inbox.membership().await.unwrap_or_default(), home) != MemberStatus::Dead {
-            let _ = timeout(TIME_TO_ANSWER, routed::ask(context, home, JobRequest::Statement(statement))).await;
+            let _ = timeout(JOB_REQUEST_ANSWERED_WITHIN, routed::ask(context, home, JobRequest::Statement(statement)))
+                .await;
         }
     }
 }

@@ -11,7 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 use std::{fs, io};
 
 use redb::{DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition, TableError};
@@ -25,15 +25,13 @@ use treadle_net::discovery::private_folder;
 use super::empty_files::Error;
 use super::{earlier_ids, salvage};
 use crate::daemon::{Context, catch_panic};
+use crate::timing::{PAUSE_AFTER_FAILED_SAVE, PAUSE_AFTER_HISTORY_WRITE};
 
 /// Maps a job's id to its record as JSON.
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("job_records");
 const EXTENSION: &str = "redb";
 /// Records are read only when the database is opened, so a large cache would be wasted.
 const CACHE_BYTES: usize = 1 << 20;
-/// Changes that arrive within this time share one transaction, unless someone is waiting for them.
-const PAUSE_AFTER_WRITE: Duration = Duration::from_millis(100);
-pub const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 pub async fn keep_saved(
     folder: PathBuf,
@@ -79,11 +77,11 @@ pub async fn keep_saved(
                 if is_lasting {
                     jobs.history.on_saved_to_lasting_disk(generation);
                 }
-                let _ = timeout(PAUSE_AFTER_WRITE, jobs.history.save_is_awaited.notified()).await;
+                let _ = timeout(PAUSE_AFTER_HISTORY_WRITE, jobs.history.save_is_awaited.notified()).await;
                 if has_read_all && !has_damage {
                     recorder.changed().await.ok()?;
                 } else {
-                    let _ = timeout(PAUSE_AFTER_FAILURE, recorder.changed()).await;
+                    let _ = timeout(PAUSE_AFTER_FAILED_SAVE, recorder.changed()).await;
                 }
             }
             Err(error) => {
@@ -93,7 +91,7 @@ pub async fn keep_saved(
                 database = None;
                 jobs.history.on_disk_answered();
                 jobs.history.saved.send_replace(Some(u64::MAX));
-                sleep(PAUSE_AFTER_FAILURE).await;
+                sleep(PAUSE_AFTER_FAILED_SAVE).await;
             }
         }
     }

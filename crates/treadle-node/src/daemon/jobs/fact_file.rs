@@ -18,10 +18,10 @@ use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_net::discovery::private_folder;
 use twox_hash::XxHash3_64;
 
-use super::database::PAUSE_AFTER_FAILURE;
 use super::earlier_ids;
 use super::empty_files::{self, Error};
 use crate::daemon::Context;
+use crate::timing::PAUSE_AFTER_FAILED_SAVE;
 
 const FILE: &str = "facts.jsonl";
 const STOP_PREFIX: &str = "stopped-";
@@ -64,13 +64,13 @@ pub async fn keep_saved(folder: PathBuf, own_folder: Option<PathBuf>, context: A
                 if !mem::replace(&mut is_failing, true) {
                     tracing::warn!(%error, "cannot read or save ids and stops. This node keeps them in memory, and tries again");
                 }
-                sleep(PAUSE_AFTER_FAILURE).await;
+                sleep(PAUSE_AFTER_FAILED_SAVE).await;
             }
         }
         // A node that is awaited may have shared this folder, and have ended since.
         while batch.is_empty()
             && !is_failing
-            && timeout(PAUSE_AFTER_FAILURE, unsaved.changed()).await.is_err()
+            && timeout(PAUSE_AFTER_FAILED_SAVE, unsaved.changed()).await.is_err()
             && starts.read(|arbiter| arbiter.awaited().is_empty())
         {}
     }

@@ -27,10 +27,11 @@ use super::custodian::Custodian;
 use super::job_folders::{self, CODE};
 use super::losses::{Loss, Losses, Lost};
 use super::messages::{JobReply, JobRequest};
-use super::routed::{self, TIME_FOR_LAST_PUSH};
+use super::routed;
 use crate::daemon::admin::{self, Request};
 use crate::daemon::inbox::Inbox;
 use crate::daemon::{Config, Context};
+use crate::timing::TIME_FOR_LAST_PUSH;
 
 #[derive(Clone, Debug)]
 pub struct Janitor {

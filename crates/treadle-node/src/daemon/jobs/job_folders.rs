@@ -5,11 +5,13 @@
 
 use std::io::ErrorKind;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fs, io, thread};
 
 use treadle_core::protocol::ids::JobId;
 use treadle_net::kept_files::{self, Kept};
+
+use crate::timing::{KEEP_REMOVING_FOR, PAUSE_BETWEEN_REMOVALS};
 
 /// The subfolder of a node's folder in which workers unpack the code that drivers send.
 pub const CODE: &str = "treadle-code";
@@ -24,8 +26,6 @@ const KINDS: [(&str, Kind); 5] = [
     ("-packages-", Kind::Own),
     ("-scratch-", Kind::Own),
 ];
-const KEEP_REMOVING_FOR: Duration = Duration::from_secs(10);
-const PAUSE: Duration = Duration::from_millis(20);
 
 /// A folder that Treadle has made for a job.
 #[derive(Debug)]
@@ -117,7 +117,7 @@ pub fn remove_patiently(folder: &Path) -> io::Result<()> {
         match fs::remove_dir_all(folder) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && Instant::now() < give_up => {
-                thread::sleep(PAUSE)
+                thread::sleep(PAUSE_BETWEEN_REMOVALS)
             }
             outcome => return outcome,
         }

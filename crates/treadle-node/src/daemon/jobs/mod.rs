@@ -47,7 +47,7 @@ pub use self::messages::{Gap, JobReply, JobRequest, Records, UnsavedStop};
 pub(super) use self::replication::read_from_replicas;
 pub(super) use self::reports::{on_event, take_last_report};
 pub(super) use self::requests::{answer, receive};
-use self::routed::{RoutedRequests, TIME_FOR_LAST_PUSH};
+use self::routed::RoutedRequests;
 use self::standbys::Standbys;
 use self::starts::Starts;
 use self::statements::Statements;
@@ -55,6 +55,7 @@ pub(super) use self::stops::{may_be_stopped, stop_if_revived};
 pub use self::submission::{Acceptance, Follower, LiveOutput, Submission, SubmitError, Submitted};
 use self::submitted::SubmittedJobs;
 use super::{Config, Context};
+use crate::timing::TIME_FOR_LAST_PUSH;
 
 #[derive(Debug)]
 pub(super) struct Jobs {

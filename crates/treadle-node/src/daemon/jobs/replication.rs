@@ -7,7 +7,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -21,13 +20,11 @@ use super::messages::{Gap, JobReply, JobRequest};
 use super::routed;
 use crate::daemon::Context;
 use crate::daemon::admin::{self, Reply, Request};
+use crate::timing::{
+    CHECK_MEMBERSHIP_EVERY, CLOSE_IDLE_HISTORY_LINK_AFTER, HISTORY_READ_TIMEOUT, HISTORY_REQUEST_TIMEOUT,
+    LONGEST_WAIT_FOR_HISTORY_REPLICAS, PAUSE_AFTER_FAILED_HISTORY_PUSH,
+};
 
-const CHECK_MEMBERSHIP_EVERY: Duration = Duration::from_secs(1);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
-const CLOSE_IDLE_LINK_AFTER: Duration = Duration::from_secs(10);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-const LONGEST_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(2);
-const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const BYTES_IN_A_REQUEST: usize = 1 << 20;
 
 /// Runs one task for each replica, from when this node first has a record. A slow replica therefore delays no other.
@@ -74,7 +71,7 @@ pub async fn push_now(context: &Arc<Context>, membership: &[MemberState], only: 
 /// Does what [`push_now`] does for the current membership, and stops waiting for replicas that prove too slow.
 pub async fn push_with_timeout(context: &Arc<Context>, only: Option<JobId>) {
     let Some(membership) = context.inbox.membership().await else { return };
-    let _ = timeout(LONGEST_WAIT_FOR_REPLICAS, push_now(context, &membership, only)).await;
+    let _ = timeout(LONGEST_WAIT_FOR_HISTORY_REPLICAS, push_now(context, &membership, only)).await;
 }
 
 /// Collects the copies that this node and the replicas have. For one job, it also asks the nodes that are still writing
@@ -100,7 +97,7 @@ async fn read_from(context: &Arc<Context>, nodes: Vec<Arc<Member>>, query: Query
     let read = |node| {
         let mut peer = Peer::new(context, node);
         async move {
-            match timeout(READ_TIMEOUT, peer.ask(JobRequest::Records(query))).await {
+            match timeout(HISTORY_READ_TIMEOUT, peer.ask(JobRequest::Records(query))).await {
                 Ok(Some(JobReply::Records(answer))) => (answer.records, answer.gap),
                 _ => Default::default(),
             }
@@ -138,7 +135,7 @@ impl Peer {
             let began_at = treadle_net::now();
             if self.push(None).await.is_none() {
                 self.is_routed = !self.is_routed;
-                sleep(PAUSE_AFTER_FAILURE).await;
+                sleep(PAUSE_AFTER_FAILED_HISTORY_PUSH).await;
                 continue;
             }
             self.context
@@ -146,7 +143,7 @@ impl Peer {
                 .history
                 .copies
                 .send_modify(|copies| _ = copies.complete_at.insert(self.member.id, began_at));
-            if timeout(CLOSE_IDLE_LINK_AFTER, recorder.changed()).await.is_err() {
+            if timeout(CLOSE_IDLE_HISTORY_LINK_AFTER, recorder.changed()).await.is_err() {
                 (self.link, self.is_routed) = (None, false);
                 recorder.changed().await.ok()?;
             }
@@ -185,9 +182,9 @@ impl Peer {
 
     async fn ask(&mut self, request: JobRequest) -> Option<JobReply> {
         if self.is_routed {
-            return timeout(REQUEST_TIMEOUT, routed::ask(&self.context, self.member.id, request)).await.ok()?;
+            return timeout(HISTORY_REQUEST_TIMEOUT, routed::ask(&self.context, self.member.id, request)).await.ok()?;
         }
         let asked = admin::ask_peer(&self.context, &self.member, &mut self.link, Request::Jobs(request));
-        if let Reply::Jobs(reply) = timeout(REQUEST_TIMEOUT, asked).await.ok()?? { Some(reply) } else { None }
+        if let Reply::Jobs(reply) = timeout(HISTORY_REQUEST_TIMEOUT, asked).await.ok()?? { Some(reply) } else { None }
     }
 }

@@ -4,15 +4,15 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use tokio::time::{sleep, timeout};
-use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, Milestone, Query};
+use treadle_core::job_history::{JobRecord, Milestone, Query};
 use treadle_core::job_starts::Fact;
 use treadle_core::node::{Event, JobEvent, JobRecordCopies};
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::{DriverReport, Receipt};
 use treadle_core::protocol::member::MemberStatus;
-use treadle_core::protocol::timing::GIVE_UP_AFTER;
+use treadle_core::protocol::timing::{CHECKPOINT_HISTORY_EVERY, GIVE_UP_AFTER};
 use treadle_net::Link;
-use treadle_net::courier::TIME_TO_COPY;
+use treadle_net::timing::TIME_TO_COPY_REPORT;
 
 use super::history::{log, now_ms};
 use super::janitor::losses_for_driver;
@@ -64,8 +64,8 @@ pub async fn take_last_report(mut link: Link, context: Arc<Context>, job: JobId)
     }
     on_event(&context, job, JobEvent::Reported(report));
     context.inbox.send(Event::DriverLeft(job.driver)).await;
-    let warnings = losses_for_driver(&context, job, command, TIME_TO_COPY);
-    let (copied, mut warnings) = tokio::join!(timeout(TIME_TO_COPY, await_second_copy(&context)), warnings);
+    let warnings = losses_for_driver(&context, job, command, TIME_TO_COPY_REPORT);
+    let (copied, mut warnings) = tokio::join!(timeout(TIME_TO_COPY_REPORT, await_second_copy(&context)), warnings);
     warnings.truncate(MOST_LAST_WARNINGS);
     let receipt = match copied {
         _ if is_leaving(&context).await => Receipt::Leaving,
@@ -85,7 +85,7 @@ async fn await_second_copy(context: &Context) -> Option<()> {
         it.member.id != me && matches!(it.status, MemberStatus::Alive | MemberStatus::Degraded | MemberStatus::Silent)
     });
     if others.is_empty() {
-        let _ = timeout(TIME_TO_COPY / 2, context.jobs.history.await_saved()).await;
+        let _ = timeout(TIME_TO_COPY_REPORT / 2, context.jobs.history.await_saved()).await;
         return Some(());
     }
     if others.iter().any(|it| it.member.id.machine() != me.machine()) {
@@ -102,7 +102,7 @@ pub async fn checkpoint_active_jobs(context: Arc<Context>) -> Option<()> {
     let mut recorder = context.jobs.history.recorder.subscribe();
     loop {
         recorder.wait_for(|recorder| recorder.active().next().is_some()).await.ok()?;
-        sleep(CHECKPOINT_EVERY).await;
+        sleep(CHECKPOINT_HISTORY_EVERY).await;
         let job_stats = context.inbox.node_status().await?.job_stats;
         let silent: Vec<_> = job_stats.iter().filter(|stats| stats.driver_is_silent).map(|stats| stats.job).collect();
         context.jobs.history.update(|recorder| recorder.checkpoint(now_ms(), &silent));

@@ -16,11 +16,7 @@ use treadle_net::random;
 
 use super::messages::{JobReply, JobRequest};
 use crate::daemon::Context;
-
-/// A node that has not finished says so after a second. The rest is for the way there and back.
-pub const TIME_TO_ANSWER: Duration = Duration::from_secs(3);
-/// A node that has left spends this long on telling others what only it knows.
-pub const TIME_FOR_LAST_PUSH: Duration = Duration::from_secs(1);
+use crate::timing::JOB_REQUEST_ANSWERED_WITHIN;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Routed {
@@ -66,7 +62,7 @@ pub async fn ask_all_others(
             let ask_until_finished = async {
                 while state.status.is_running() {
                     let asked = ask(&context, state.member.id, request.clone());
-                    last = timeout(TIME_TO_ANSWER, asked).await.ok().flatten();
+                    last = timeout(JOB_REQUEST_ANSWERED_WITHIN, asked).await.ok().flatten();
                     if last.as_ref().is_none_or(JobReply::is_finished) {
                         break;
                     }

@@ -9,7 +9,6 @@ use std::future::pending;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
-use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
@@ -30,13 +29,12 @@ use super::submission::{Submission, SubmitError};
 use crate::daemon::Config;
 use crate::daemon::descendants::Mark;
 use crate::processes::{self, Process};
+use crate::timing::LONGEST_WAIT_FOR_UNPACKING;
 
 /// As a script, an older release of the runner exits with 0 for arguments that it does not know, which would pass for a success.
 const PROGRAM: &str = "import sys, treadle._job_runner as runner; \
     sys.exit(runner.serve_node(sys.argv[1]) if hasattr(runner, 'serve_node') else \
     f'error: {sys.executable} has an older release of Treadle than its node. Install one release for both.')";
-/// A disk that is only slow is no reason to refuse a job, so after this time the job is taken on trust.
-const LONGEST_WAIT_FOR_UNPACKING: Duration = Duration::from_secs(15);
 /// The runner and the processes that the command starts have the job's id in this environment variable.
 const JOB_VARIABLE: &str = "TREADLE_SUBMISSION";
 /// The runner says this if it cannot write the job's files, and gives an empty line once it has written them.

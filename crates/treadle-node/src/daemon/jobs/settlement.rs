@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::time::Instant;
 use treadle_core::Map;
@@ -13,9 +12,7 @@ use super::losses::{Loss, Lost};
 use super::members::status_of;
 use super::statements::Statement;
 use crate::daemon::Context;
-
-/// A job's workers are killed when it ends, so one that outlasts this is stuck.
-const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(30);
+use crate::timing::LONGEST_WAIT_FOR_WORKERS;
 
 /// Waits for the workers of the ended command's drivers, and returns all that was destroyed with them. Files come first.
 pub async fn settle(context: &Arc<Context>, command: JobId) -> BTreeSet<Loss> {

@@ -15,10 +15,11 @@ use treadle_core::{Map, Set};
 
 use super::members::status_of;
 use super::messages::{JobReply, JobRequest};
-use super::routed::{self, TIME_TO_ANSWER};
+use super::routed;
 use super::submission::Submission;
 use crate::daemon::Context;
 use crate::daemon::admin::{self, Reply, Request};
+use crate::timing::JOB_REQUEST_ANSWERED_WITHIN;
 
 const STANDBYS: usize = 3;
 /// A node stands by for at most this many jobs, and keeps at most this much of their folders in memory.
@@ -59,7 +60,7 @@ impl Standbys {
 /// Returns the jobs for which any node stands by, and whether every member has answered.
 pub async fn of_all_nodes(context: &Arc<Context>) -> (Vec<JobId>, bool) {
     let (mut jobs, mut is_all) = (context.jobs.standbys.jobs(), true);
-    for (state, reply) in routed::ask_all_others(context, JobRequest::Standbys, TIME_TO_ANSWER).await {
+    for (state, reply) in routed::ask_all_others(context, JobRequest::Standbys, JOB_REQUEST_ANSWERED_WITHIN).await {
         match reply {
             Some(JobReply::Standbys(theirs)) => jobs.extend(theirs),
             _ => is_all &= state.status >= MemberStatus::Expired,
@@ -136,7 +137,13 @@ pub async fn hand_over(context: &Arc<Context>, others: &[MemberState]) {
             .read(|it| it.latest(subject).filter(|_| it.duty(subject, job) != Duty::Retire).cloned());
         let Some(latest) = latest.filter(|it| status_of(others, it.node()) >= MemberStatus::Draining) else { continue };
         for member in choose_standbys(others, latest.life) {
-            asked.spawn(ask_to_stand_by(context.clone(), member, submission.clone(), latest.clone(), TIME_TO_ANSWER));
+            asked.spawn(ask_to_stand_by(
+                context.clone(),
+                member,
+                submission.clone(),
+                latest.clone(),
+                JOB_REQUEST_ANSWERED_WITHIN,
+            ));
         }
     }
     asked.join_all().await;

@@ -14,9 +14,10 @@ use treadle_core::protocol::member::Member;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{COMPARE_FACTS_EVERY, LOOK_FOR_VOTE_EVERY, WAKE_CLAIMS_EVERY};
 
-use super::routed::{self, Routed, TIME_TO_ANSWER};
+use super::routed::{self, Routed};
 use crate::daemon::Context;
 use crate::daemon::inbox::Input;
+use crate::timing::JOB_REQUEST_ANSWERED_WITHIN;
 
 #[derive(Debug)]
 pub struct Starts {
@@ -93,7 +94,7 @@ pub async fn on_joined(context: &Context) {
             sleep(LOOK_FOR_VOTE_EVERY).await;
         }
     };
-    let _ = timeout(TIME_TO_ANSWER, await_vote).await;
+    let _ = timeout(JOB_REQUEST_ANSWERED_WITHIN, await_vote).await;
     observe(context).await;
     starts.has_changed.notify_one();
 }

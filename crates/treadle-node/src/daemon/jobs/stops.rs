@@ -13,9 +13,7 @@ use treadle_core::protocol::member::{MemberState, MemberStatus};
 use super::messages::{JobReply, JobRequest, UnsavedStop};
 use super::routed;
 use crate::daemon::Context;
-
-/// A disk that takes longer than this is reported as stalled or full.
-const TIME_TO_SAVE: Duration = Duration::from_secs(15);
+use crate::timing::TIME_TO_SAVE_A_STOP;
 
 /// Stops whatever this node has of a job whose stop it has just learned of.
 pub fn carry_out(context: &Arc<Context>, job: JobId) {
@@ -52,8 +50,8 @@ pub async fn save_within(context: &Context, jobs: &[JobId], time: Duration) -> b
 /// Returns once every node that answers has these stops on its disk, or has proved unable to save them.
 pub async fn save_everywhere(context: &Arc<Context>, jobs: Vec<JobId>) -> UnsavedStop {
     let (is_saved_here, others) = tokio::join!(
-        save_within(context, &jobs, TIME_TO_SAVE),
-        routed::ask_all_others(context, JobRequest::SaveStops(jobs.clone()), TIME_TO_SAVE)
+        save_within(context, &jobs, TIME_TO_SAVE_A_STOP),
+        routed::ask_all_others(context, JobRequest::SaveStops(jobs.clone()), TIME_TO_SAVE_A_STOP)
     );
     let is_dead = |state: &MemberState| state.status == MemberStatus::Dead;
     let living = others.iter().filter(|(state, _)| !is_dead(state)).map(|(state, _)| state.member.address());

@@ -4,7 +4,6 @@
 
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
@@ -29,6 +28,9 @@ use super::submission::{Follower, LiveOutput, MOST_RUNNING, Submission, SubmitEr
 use super::{replication, settlement};
 use crate::daemon::{Config, Context};
 use crate::exact_text;
+use crate::timing::{
+    KEEP_OUTPUT_AFTER_END, LONGEST_WAIT_FOR_OUTPUT, LONGEST_WAIT_FOR_SUBMITTER, PAUSE_AFTER_READING_OUTPUT,
+};
 
 /// A follower that falls further behind than this misses some output.
 const LIVE_OUTPUT_BYTES: usize = 4 << 20;
@@ -36,12 +38,6 @@ const LIVE_OUTPUT_BYTES: usize = 4 << 20;
 const MOST_UNREAD_BYTES: u64 = LIVE_OUTPUT_BYTES as u64 / 2;
 const OUTPUT_BYTES_IN_A_REPLY: usize = 1 << 20;
 const READ_BYTES: usize = 64 << 10;
-/// This pause after each read keeps a command that floods its output from occupying the daemon.
-const PAUSE_AFTER_READ: Duration = Duration::from_millis(2);
-const LONGEST_WAIT_FOR_OUTPUT: Duration = Duration::from_secs(1);
-const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
-/// A submitter that has not asked for output in this time may have hung up.
-const LONGEST_WAIT_FOR_SUBMITTER: Duration = Duration::from_secs(30);
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
 const SUPERSEDED: &str =
     "The command was killed, or its outcome does not count, because it had been started again on another node.";
@@ -416,7 +412,7 @@ impl Supervisor {
         while let Ok(count @ 1..) = pipe.read(&mut buffer).await {
             undecoded.extend_from_slice(&buffer[..count]);
             self.add_output(&take_whole_characters(&mut undecoded));
-            sleep(PAUSE_AFTER_READ).await;
+            sleep(PAUSE_AFTER_READING_OUTPUT).await;
             tokio::select! {
                 () = self.handle.await_submitter(MOST_UNREAD_BYTES) => {}
                 _ = has_exited.wait_for(|has_exited| *has_exited) => {}

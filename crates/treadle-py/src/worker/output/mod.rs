@@ -22,10 +22,9 @@ use self::lines::PartialLine;
 use self::pipe_peeker::PipePeeker;
 use crate::session::{self, Session};
 use crate::sync::lock;
+use crate::timing::PARTIAL_LINE_TIMEOUT;
 use crate::{clock, threads};
 
-/// How long a partial line waits for its newline before it is passed on as it is.
-const PARTIAL_LINE_TIMEOUT: Duration = Duration::from_millis(100);
 /// The most chunks that one drain reads. This empties a pipe of the largest usual size, and still lets the drain return
 /// while another thread floods the pipe.
 const MOST_CHUNKS_PER_DRAIN: usize = 16;

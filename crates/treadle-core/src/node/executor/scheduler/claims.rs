@@ -7,10 +7,10 @@
 use std::mem;
 use std::time::Duration;
 
-use super::reservation::{AGE_OF_A_LASTING_ACTOR, would_fit_soon};
+use super::reservation::would_fit_soon;
 use super::shares::Turn;
 use super::slots::{BundleId, SlotGrant};
-use super::{REVIEW_RESERVATION_AFTER, Reservations, Scheduler};
+use super::{Reservations, Scheduler};
 use crate::Set;
 use crate::node::context::Context;
 use crate::node::executor::tasks::{Task, TaskTable};
@@ -19,6 +19,7 @@ use crate::protocol::groups::{Claim, ClaimAnswer, GroupNotice, Seniority, Vacanc
 use crate::protocol::ids::{AttemptId, JobId, OwnerId, RecordId};
 use crate::protocol::resources::Resources;
 use crate::protocol::time::Time;
+use crate::protocol::timing::{AGE_OF_A_LASTING_ACTOR, REVIEW_RESERVATION_AFTER};
 
 #[derive(Debug, Default)]
 pub(super) struct Claims {

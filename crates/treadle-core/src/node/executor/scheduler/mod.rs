@@ -54,19 +54,14 @@ use crate::protocol::resources::{MEMORY, Resources, UNIT};
 use crate::protocol::share::{Claim, UserId};
 use crate::protocol::task::{Constraint, Kind};
 use crate::protocol::time::Time;
-use crate::protocol::timing::EXTRA_SLOT_DELAY;
+use crate::protocol::timing::{
+    AGE_OF_A_LASTING_ACTOR, DISPATCH_BATCH_TIME, DISPATCH_BATCH_TIME_IN_TURNS, EXTRA_SLOT_DELAY,
+    LOOK_AT_MORE_QUEUES_AFTER, REVIEW_RESERVATION_AFTER,
+};
 use crate::{Map, Set};
 
-/// A reservation depends on how long tasks have waited and run, so it is reviewed this often even if nothing happens.
-const REVIEW_RESERVATION_AFTER: Duration = Duration::from_millis(20);
-/// A job with very many queues has them looked at a few at a time, this far apart.
-const LOOK_FURTHER_AFTER: Duration = Duration::from_millis(1);
-/// Brief tasks are sent to a worker in batches of about this much work, and of at most this many tasks.
-const DISPATCH_BATCH_TIME: Duration = Duration::from_millis(1);
+/// A batch of brief tasks for a worker has at most this many.
 const DISPATCH_BATCH_TASKS: usize = 128;
-/// While jobs take turns no task is sent ahead, so a worker waits for the node after each batch. Longer batches keep that
-/// from costing a job of short tasks much of its share.
-const DISPATCH_BATCH_TIME_IN_TURNS: Duration = Duration::from_millis(4);
 /// On a saturated core a very short function's estimate is mostly the time that it waited for the kernel. Each hand-over
 /// between the node and the worker waits as long, so its tasks go this many at a time whatever the estimate is.
 const LEAST_VERY_SHORT_TASKS: usize = 4;
@@ -316,7 +311,7 @@ impl Scheduler {
             }
         }
         if next.is_none() && self.jobs.values_mut().fold(false, |has_more, job| job.look_further() | has_more) {
-            bring_forward(&mut review_at, ctx.now() + LOOK_FURTHER_AFTER);
+            bring_forward(&mut review_at, ctx.now() + LOOK_AT_MORE_QUEUES_AFTER);
         }
         self.review_at = review_at;
         next.map(|(.., attempt_id)| attempt_id)
@@ -350,7 +345,7 @@ impl Scheduler {
         let jobs = self.shares.in_turn().map(|(id, turn)| (&self.jobs[&id], turn));
         let jobs = jobs.filter(|(job, _)| !self.has_too_much_uncommitted(ctx, job));
         let heads = jobs.flat_map(|(job, turn)| job.heads().map(move |attempt_id| (turn, &tasks[attempt_id])));
-        let lasting_age = if do_only_tasks_end { Duration::ZERO } else { reservation::AGE_OF_A_LASTING_ACTOR };
+        let lasting_age = if do_only_tasks_end { Duration::ZERO } else { AGE_OF_A_LASTING_ACTOR };
         let grants = self.grants_with_whether_of_lasting_actors(ctx.now(), workers, lasting_age);
         let bundles = self.bundles.iter().map(|(_, bundle)| (&bundle.grant, do_only_tasks_end));
         Reservation::choose(

@@ -6,17 +6,11 @@
 //! among tasks of a given length, the large task waits about three times that length. A reservation never leaves slots
 //! idle for longer than its task had already waited. A second reservation, which holds back only actors, expects young actors to end.
 
-use std::time::Duration;
-
 use super::shares::Turn;
 use super::slots::{SlotGrant, Slots};
 use crate::node::context::Context;
 use crate::node::executor::tasks::Task;
 use crate::protocol::resources::Resources;
-
-/// An actor of this age is never expected to end. Most last, and each new one would otherwise idle its node for as long as a large task
-/// or group had waited.
-pub(super) const AGE_OF_A_LASTING_ACTOR: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Reservation<'t> {

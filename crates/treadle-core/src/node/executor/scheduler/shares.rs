@@ -16,7 +16,7 @@ use crate::protocol::ids::JobId;
 use crate::protocol::resources::UNIT;
 use crate::protocol::share::{Claim, UserId};
 use crate::protocol::time::Time;
-use crate::protocol::timing::LONG_TASK;
+use crate::protocol::timing::{LEAST_RATIONED_RUN, LONG_TASK};
 
 /// The bounds of a lead, in seconds of one CPU.
 const MOST_CREDIT: f64 = 1.0;
@@ -26,7 +26,6 @@ const BACKLOGGED_FROM: f64 = 0.5;
 /// Beyond its share, a user's backlogged jobs get extra slots worth one part in this many of the node. They get more
 /// where needed to keep the promise that a short task starts within `LONG_TASK`, counted from the end of the user's last one.
 const RATION: u64 = 16;
-const LEAST_RATIONED_RUN: Duration = Duration::from_millis(1);
 
 /// What a job is doing on this node.
 #[derive(Clone, Copy, Debug, Default)]

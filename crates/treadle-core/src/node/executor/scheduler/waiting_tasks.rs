@@ -11,14 +11,13 @@ use std::time::Duration;
 use crate::Map;
 use crate::protocol::ids::AttemptId;
 use crate::protocol::time::Time;
+use crate::protocol::timing::{
+    LEAST_PATIENCE_WHEN_MEMORY_IS_SHORT, LEAST_PATIENCE_WITH_WAITERS, MOST_PATIENCE_WITH_WAITERS,
+};
 
 /// The limit begins at this many waiting tasks for each CPU, or at `LEAST_LIMIT` if that is more.
 const LIMIT_PER_CPU: usize = 8;
 const LEAST_LIMIT: usize = 32;
-/// The limit rises after twice the longest recent gap between the ends of waiting tasks, within these bounds.
-const LEAST_PATIENCE: Duration = Duration::from_millis(100);
-const MOST_PATIENCE: Duration = Duration::from_secs(10);
-const LEAST_PATIENCE_WHEN_MEMORY_IS_SHORT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct WaitingTasks {
@@ -71,13 +70,14 @@ impl WaitingTasks {
             return None;
         }
         let ends = self.ended_at.iter().filter(|&(&other, _)| other <= depth).map(|(_, &at)| at);
-        Some(self.stalled_at().min(ends.fold(self.raised_at, Time::max) + MOST_PATIENCE))
+        Some(self.stalled_at().min(ends.fold(self.raised_at, Time::max) + MOST_PATIENCE_WITH_WAITERS))
     }
 
     /// Returns when the waiting tasks will count as stalled, unless one of them ends before then.
     fn stalled_at(&self) -> Time {
-        let least = if self.is_memory_short { LEAST_PATIENCE_WHEN_MEMORY_IS_SHORT } else { LEAST_PATIENCE };
-        self.progressed_at.max(self.raised_at) + (2 * self.longest_recent_gap).clamp(least, MOST_PATIENCE)
+        let least =
+            if self.is_memory_short { LEAST_PATIENCE_WHEN_MEMORY_IS_SHORT } else { LEAST_PATIENCE_WITH_WAITERS };
+        self.progressed_at.max(self.raised_at) + (2 * self.longest_recent_gap).clamp(least, MOST_PATIENCE_WITH_WAITERS)
     }
 
     pub fn on_worker_started(&mut self, now: Time, depth: u16) {
@@ -102,8 +102,11 @@ mod tests {
     #[test]
     fn a_child_is_not_held_back_and_a_sibling_only_until_nothing_has_ended_for_a_while() {
         let mut waiting = at_the_limit();
-        assert_eq!([2, 1].map(|depth| waiting.holds_back_until(depth)), [None, Some(Time(0) + LEAST_PATIENCE)]);
-        waiting.on_worker_started(Time(0) + LEAST_PATIENCE, 1);
+        assert_eq!(
+            [2, 1].map(|depth| waiting.holds_back_until(depth)),
+            [None, Some(Time(0) + LEAST_PATIENCE_WITH_WAITERS)]
+        );
+        waiting.on_worker_started(Time(0) + LEAST_PATIENCE_WITH_WAITERS, 1);
         assert_eq!(waiting.holds_back_until(1), None);
     }
 
