@@ -12,12 +12,19 @@ nav:
   - Shuffling tables: shuffles.md
   - Pool: pool.md
   - Placement groups: placement-groups.md
-  - Running a cluster: cluster.md
-  - Spot machines: spot-machines.md
-  - Growing and shrinking: scaling.md
   - Large shuffles: large-shuffles.md
   - Resuming a job: resume.md
+  - Running a cluster: cluster.md
+  - Slurm, systemd and Kubernetes: deploying.md
+  - Watching a cluster: monitoring.md
+  - Memory and disk: memory.md
+  - Draining and restarting nodes: restarts.md
+  - Spot machines: spot-machines.md
+  - Growing and shrinking: scaling.md
   - Sharing a cluster: sharing.md
+  - Submitting jobs: submit.md
+  - How a job ends: endings.md
+  - Past jobs: history.md
   - What Treadle promises: promises.md
   - Known issues: known-issues.md
   - Performance: performance.md

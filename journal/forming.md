@@ -88,6 +88,11 @@ of death by dialling waits for that node's turn, and so does a partition that he
 This is the second version. The code of the first is lost. It dialled one node every 5 s and pinged four, and an idle cluster of 100 then used 0.89 and 1.22 times
 the CPU of a new one, in two runs. At first its pings took turns too, and after many losses they would have missed a partition's end.
 
+## The addresses in `--join`
+
+A node goes on dialling the listed nodes until each has answered, so that two which start together do not form a cluster of their own.
+It takes in eight newcomers a second, and sends the others to those that came just before them.
+
 ## What is left
 
 Newcomers to a cluster that has stored data must each still hear from every member. With `--stored 1`, 100 machines had not

@@ -60,6 +60,12 @@ the worst case, because every node then has a record. It was a `quick` build, on
 The idle cost is a look at the membership once a second, by each node that has a record. A node with no record has no
 timer, link or file. Counting a task by its function's name takes 8 ns with two names, and 170 ns with over 32.
 
+**A backup needs a snapshot or stopped nodes,** because a file that changes while it is copied arrives damaged. A restore needs
+stopped nodes, because a running node saves its own records again.
+
+**A dashboard costs nothing until it is viewed.** The node that serves an open page connects to every node, polls each once a second
+(less often beyond 500 nodes), and hangs up six seconds after the last view. At 1,000 nodes that cost it about 18 MiB and 7% of a core.
+
 What it does not do:
 
 - A record that only its writer has is lost with that node. That is so for a moment after each change, and for as long

@@ -26,7 +26,7 @@ A node tells an owner of each spill file, by at most eight sample records. Namin
 ## Naming the cause
 
 The same long task is a hot key if its input is large, a slow machine if its node's other tasks are long too, and otherwise a straggler.
-[The manual](../docs/sharing.md#why-a-job-was-slow) has the thresholds. They are applied when a profile is read, apart from the comparison of nodes.
+[The manual](../docs/history.md#why-a-job-was-slow) has the thresholds. They are applied when a profile is read, apart from the comparison of nodes.
 
 Comparing nodes' mean times would blame whichever of 400 nodes drew one long task, and such a node also runs few. So nodes are compared by
 the mean logarithm of their times, less what larger inputs explain, and must differ by five standard errors. In the unit test, none of
