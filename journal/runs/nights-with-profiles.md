@@ -27,3 +27,5 @@ The same code took 148 s on [an earlier set](where-the-time-goes.md), where it h
 - A single late map held up a whole job for 20 s, and a single reader another for over 27 s. Neither was traced.
 
 The last questions for 400 machines: with all the cures, how long do the heavy and stormy nights take, do the brief's three storms hold, and do 1,200 nodes form?
+
+The questions for 1,000 machines, now that the heavy night ends right on 400: how long do forming, one main job and the heavy night take there, and do the storms hold?
