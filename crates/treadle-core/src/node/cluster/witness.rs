@@ -50,10 +50,15 @@ fn place_in_roll(peers: &Peers, node: NodeId) -> (bool, NodeId) {
 
 impl Witness {
     pub fn on_loss(&mut self, now: Time, node: NodeId) {
-        self.losses.retain(|&(earlier, at)| earlier != node && now - at <= LOSSES_ARE_ONE_WAVE_WITHIN);
+        self.forget_old_losses(now);
+        self.losses.retain(|&(earlier, _)| earlier != node);
         self.losses.push_front((node, now));
         self.losses.truncate(NEIGHBOURS);
         self.is_roll_call_due |= self.losses.len() == NEIGHBOURS;
+    }
+
+    fn forget_old_losses(&mut self, now: Time) {
+        self.losses.retain(|&(_, at)| now - at <= LOSSES_ARE_ONE_WAVE_WITHIN);
     }
 
     pub fn called(&self) -> impl Iterator<Item = NodeId> {
@@ -79,6 +84,7 @@ impl Witness {
         if !is_in_touch || peers.detector.is_lagging() {
             self.unwell_at = now;
         }
+        self.forget_old_losses(now);
         self.end_calls(peers);
         self.ask_all_if_wards_are_gone(now, &mut peers.detector, neighbours, is_in_touch);
         self.is_roll_call_due &= peers.uses_relays();

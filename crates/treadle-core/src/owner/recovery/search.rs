@@ -145,7 +145,7 @@ impl ReplicaSearch {
             let (asked, answered) = Default::default();
             self.round = Some(SearchRound { id, records, repeated, asked, answered, ends_at });
         }
-        let Some(mut round) = self.round.take() else { return };
+        let Some(mut round) = self.round.take() else { return self.owing.clear() };
         // A node that is learnt of during the round is asked too, because after a pause the membership may be out of date.
         let is_unanswered = |node: &NodeId| ctx.may_be_alive(*node) && !round.answered.contains(node);
         let unanswered: Vec<NodeId> = ctx.cluster().known_nodes().filter(is_unanswered).collect();
