@@ -80,6 +80,7 @@ impl Owner {
 
     pub fn release(&mut self, span: Span) {
         self.objects.release(&self.ctx, span);
+        self.tasks.on_ref_dropped();
         self.route_component_events();
     }
 

@@ -11,6 +11,7 @@
 //! **Left to others.** `tasks` decides which tasks count (`tasks/room_waits.rs`). Reruns, actors, their calls, generators and
 //! puts are never held, although what they have stored counts.
 
+mod advance;
 mod holdings;
 mod stage;
 mod window;
@@ -18,6 +19,7 @@ mod window;
 use std::mem;
 use std::sync::Arc;
 
+use self::advance::Advance;
 use self::holdings::Holdings;
 pub use self::holdings::bytes_with_copies;
 use self::stage::Stage;
@@ -73,8 +75,9 @@ pub struct RoomGate {
     last_held: (u64, Time),
     /// When the job was last let go on.
     opened_at: Time,
-    /// Since when the node has ruled the job stuck, while it has freed nothing.
+    /// Since when the node has ruled the job stuck, while it has come no nearer to its room.
     stuck_since: Option<Time>,
+    advance: Advance,
     /// Whether a task of a sample or of a window has ended since the latest report, while the job was stuck.
     has_tried: bool,
     /// The job has been stuck, so it counts on the room that its stages free as they read their inputs. That comes in steps
@@ -120,6 +123,10 @@ impl RoomGate {
 
     pub fn on_refs_returned(&mut self, template: &Template) {
         (self.returner, self.has_news) = (Some(key_of(template)), true);
+    }
+
+    pub fn on_ref_dropped(&mut self) {
+        self.advance.on_ref_dropped();
     }
 
     /// If this returns false, the task is held until [`Self::take_released`] or [`Self::take_refused`] returns it.
@@ -204,6 +211,7 @@ impl RoomGate {
         let held_in_workers = if ctx.is_driver() { objects.standby().stored_bytes() } else { 0 };
         let held = (self.holdings.bytes(objects) + held_in_workers).saturating_sub(workload.yielding_bytes);
         self.stages.values_mut().for_each(|stage| stage.note_held(held));
+        self.review_impasse(ctx, workload, held);
         let activity = self.activity(ctx.now(), workload, held);
         // The tasks may be waiting for CPUs or GPUs that are held by a job which waits for this one's room.
         let has_lapsed =
@@ -231,12 +239,23 @@ impl RoomGate {
         }
     }
 
+    /// Starts a stuck job's time again if it has come nearer to its room.
+    fn review_impasse(&mut self, ctx: &Context, workload: Workload, held: u64) {
+        let has_task_changed = workload.task_changes != self.last_task_change.0;
+        self.advance.note_work(ctx.now(), held, has_task_changed, workload.has_attempts);
+        let starts_again = mem::take(&mut self.has_tried) || self.stuck_since.is_none() || {
+            let results = self.stages.values().filter(|it| it.held_tasks() > 0).map(Stage::mean_result);
+            self.advance.has_earned_time(ctx.now(), held, results.fold(negligible_bytes(ctx), u64::min))
+        };
+        if starts_again {
+            self.advance.measure_from(held);
+            self.stuck_since = self.stuck_since.map(|_| ctx.now());
+        }
+    }
+
     fn activity(&mut self, now: Time, workload: Workload, held: u64) -> Activity {
         if workload.task_changes != self.last_task_change.0 {
             self.last_task_change = (workload.task_changes, now);
-        }
-        if mem::take(&mut self.has_tried) || held < self.last_held.0 {
-            self.stuck_since = self.stuck_since.map(|_| now);
         }
         if held != self.last_held.0 {
             self.last_held = (held, now);
@@ -308,7 +327,9 @@ impl RoomGate {
     pub fn take_refused(&mut self, now: Time, workload: Workload) -> Option<(Vec<u64>, Failure)> {
         let (since, reason) = match (self.too_large, self.verdict.ruling, self.stuck_since) {
             (Some((bytes, since)), ..) if now - since >= TOO_LARGE_AFTER => (since, self.too_large_by(bytes)),
-            (_, Ruling::Stuck(impasse), Some(since)) if now - since >= self.verdict.patience(impasse) => {
+            (_, Ruling::Stuck(impasse), Some(since))
+                if now - since >= self.verdict.patience(impasse) && !self.advance.is_being_freed(now) =>
+            {
                 (since, self.verdict.refusal(impasse))
             }
             _ => return None,

@@ -107,7 +107,7 @@ impl Stage {
         self.smallest.unwrap_or(0)
     }
 
-    fn mean_result(&self) -> u64 {
+    pub fn mean_result(&self) -> u64 {
         let (results, bytes) = self.measured;
         bytes.checked_div(results).or(self.foretold).unwrap_or(self.smallest_result())
     }

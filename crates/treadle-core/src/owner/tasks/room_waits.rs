@@ -81,6 +81,10 @@ impl Tasks {
         self.room.on_result_shape(shape);
     }
 
+    pub fn on_ref_dropped(&mut self) {
+        self.room.on_ref_dropped();
+    }
+
     pub fn claim_room_again(&mut self, ctx: &mut Context) {
         self.room.on_reattached(ctx);
     }
