@@ -111,8 +111,16 @@ The simulated disks have no real limit, so only the lockstep nights show that no
 - A task of the sample had been given a ref to a held task of its own stage, and waited for it. The refusal waited for the sample (8 seeds of 300). It now does so for a stated time.
 - A verdict crossed the withdrawal of its claim. The owner then held its tasks, with no claim for its node to rule on (1 seed).
 
-After those fixes the first 300 pass. **Three of the next 400 fail, and are open:** 17000000302, 17000000394 and 17000000405. In each, a stuck job's bytes fell a little while no program
-ran, which restarted its 3 minutes, so the refusal was late. We have not traced what was freed. The likely cure is to restart that time in `RoomGate::activity` only for a fall of about a result's size.
+After those fixes the first 300 passed, and three of the next 400 did not: 17000000302, 17000000394 and 17000000405. Any fall in a stuck owner's bytes restarted its 3 minutes.
+In each seed the fall came 180 s after the ruling, when a worker of the same job was refused and let go of what it had, so the driver waited twice.
+**The time now starts again only for a fall of half a result that follows from the owner's own work** (`owner/room/advance.rs`). Another process's frees put the refusal off by 20 s.
+
+| Rule | Why it lost (on the three traces, or on paper) |
+|---|---|
+| Restart only for a fall of about a result's size, which was our first guess | In 17000000394 the fall was 820 kB, or two and a half results. |
+| Restart only if the job frees a fixed part of what it lacks | It fails a slow reader of a thousand results. |
+| Never restart, but refuse only after 20 s with no fall | It fails a reader that takes a minute over each result. |
+
 Of 300 ordinary seeds, one reaches a wait.
 
 ## Wrong guesses
