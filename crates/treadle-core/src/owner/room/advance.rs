@@ -15,7 +15,7 @@ pub(super) struct Advance {
     mark: u64,
     stepped_at: Option<Time>,
     has_dropped_ref: bool,
-    /// When the program last dropped a ref, or had a task or a call under way.
+    /// When the program last dropped a ref, or a task or a call began or ended, or a task was running and not blocked.
     worked_at: Time,
 }
 
@@ -24,8 +24,8 @@ impl Advance {
         self.has_dropped_ref = true;
     }
 
-    pub fn note_work(&mut self, now: Time, held: u64, has_task_changed: bool, has_attempts: bool) {
-        if mem::take(&mut self.has_dropped_ref) || has_task_changed || has_attempts {
+    pub fn note_work(&mut self, now: Time, held: u64, has_task_changed: bool, has_running_tasks: bool) {
+        if mem::take(&mut self.has_dropped_ref) || has_task_changed || has_running_tasks {
             self.worked_at = now;
         }
         // The results of tasks that were already on their way are no setback.
@@ -97,7 +97,7 @@ mod tests {
         advance.note_work(now, 500, false, false);
         assert!(!advance.has_earned_time(now, 500, RESULT));
         assert!(advance.is_being_freed(now + WAIT_IN_DEADLOCK / 2) && !advance.is_being_freed(now + WAIT_IN_DEADLOCK));
-        // An actor that this process has called may take long over each of its arguments.
+        // A task of this process may take long over each object that it drops.
         advance.note_work(now, 400, false, true);
         assert!(advance.has_earned_time(now, 400, RESULT));
     }

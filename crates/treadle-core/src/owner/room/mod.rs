@@ -242,7 +242,7 @@ impl RoomGate {
     /// Starts a stuck job's time again if it has come nearer to its room.
     fn review_impasse(&mut self, ctx: &Context, workload: Workload, held: u64) {
         let has_task_changed = workload.task_changes != self.last_task_change.0;
-        self.advance.note_work(ctx.now(), held, has_task_changed, workload.has_attempts);
+        self.advance.note_work(ctx.now(), held, has_task_changed, workload.placed_tasks > 0);
         let starts_again = mem::take(&mut self.has_tried) || self.stuck_since.is_none() || {
             let results = self.stages.values().filter(|it| it.held_tasks() > 0).map(Stage::mean_result);
             self.advance.has_earned_time(ctx.now(), held, results.fold(negligible_bytes(ctx), u64::min))
