@@ -112,16 +112,17 @@ The simulated disks have no real limit, so only the lockstep nights show that no
 - A verdict crossed the withdrawal of its claim. The owner then held its tasks, with no claim for its node to rule on (1 seed).
 
 After those fixes the first 300 passed, and three of the next 400 did not: 17000000302, 17000000394 and 17000000405. Any fall in a stuck owner's bytes restarted its 3 minutes.
-In each seed the fall came 180 s after the ruling, when a worker of the same job was refused and let go of what it had, so the driver waited twice.
-**The time now starts again only for a fall of half a result that follows from the owner's own work** (`owner/room/advance.rs`). Another process's frees put the refusal off by 20 s.
+In each seed the fall came 180 s after the ruling, when the time of the job's workers ran out and they let go of what they had, so the driver waited twice.
+**The time now starts again only for a fall of half a result (at most a 512th of a store) that follows from the owner's own work** (`owner/room/advance.rs`). Another process's frees put the refusal off by 20 s.
 
-| Rule | Why it lost (on the three traces, or on paper) |
+| Rule | Why it lost (on a trace, or on paper) |
 |---|---|
 | Restart only for a fall of about a result's size, which was our first guess | In 17000000394 the fall was 820 kB, or two and a half results. |
 | Restart only if the job frees a fixed part of what it lacks | It fails a slow reader of a thousand results. |
+| Take any unfinished attempt for the owner's work | In 17000000340 that was a task of the sample, which was blocked on its own stage. |
 | Never restart, but refuse only after 20 s with no fall | It fails a reader that takes a minute over each result. |
 
-Of 300 ordinary seeds, one reaches a wait.
+Of 300 ordinary seeds, one reaches a wait. Seed 17000051106 fails, before this change and after: a result really found no room, `RoomGate::explain` reworded that as a refusal, and the oracle accepts those only from a job that was stuck.
 
 ## Wrong guesses
 
