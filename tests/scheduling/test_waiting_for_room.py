@@ -128,6 +128,39 @@ def test_a_job_that_drops_what_it_has_read_goes_on_beside_a_holder_of_half_the_r
         assert read == sum(range(60)) and len(treadle.get(kept)) == 15
 
 
+@pytest.mark.parametrize(
+    ("job", "neighbour_mib"), [("waits", 5), ("one by one", 5), ("large ends", 5), ("zipped", 5), ("waits", 50)]
+)
+def test_a_job_whose_real_bytes_fit_is_neither_refused_nor_held_for_its_estimate(job, neighbour_mib):
+    with (
+        connected_fleet(2, **SMALL_NODES) as fleet,
+        driver(SERVICE.format(address=fleet.members[0].address, mib=neighbour_mib)) as service,
+    ):
+        service.hear()
+        slow = treadle.remote(max_retries=0)(lambda size: time.sleep(0.01) or bytes(size))
+        sizes = {"large ends": [5 * MIB, *[MIB // 8] * 158, 5 * MIB], "zipped": [MIB] * 150}.get(job)
+        sizes = sizes or [MIB // 2] * (300 if neighbour_mib == 5 else 120)
+        if job == "zipped":
+            other = treadle.remote(lambda: time.sleep(0.01) or bytes(MIB))
+            combine = treadle.remote(lambda left, right: min(len(left), len(right)))
+            assert treadle.get([combine.remote(slow.remote(size), other.remote()) for size in sizes], timeout=40) == sizes
+            return
+        refs, read = [slow.remote(size) for size in sizes], 0
+        while refs:
+            if job == "waits":
+                batch, refs = treadle.wait(refs, num_returns=20, timeout=25)
+                assert len(batch) == 20
+            else:
+                count = 20 if job == "one by one" else len(refs)
+                batch, refs = refs[:count], refs[count:]
+            if job == "one by one":
+                read += sum(len(treadle.get(ref, timeout=25)) for ref in batch)
+            else:
+                read += sum(map(len, treadle.get(batch, timeout=25)))
+            del batch
+        assert read == sum(sizes)
+
+
 TOO_LARGE = """
 import time
 treadle.init({address!r})

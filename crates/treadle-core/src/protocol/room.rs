@@ -107,7 +107,7 @@ pub struct RoomVerdict {
     pub is_capacity_final: bool,
     /// What the whole job needs.
     pub need: u64,
-    /// How much an owner that waits may store for now, to show that it drops its results.
+    /// How much an owner that waits may store for now, in case its estimate is too high.
     pub window: u64,
     /// The other jobs that hold most, or have been promised most. Only a job that waits is told of them.
     pub holders: Vec<Holder>,

@@ -17,7 +17,7 @@ const RESERVED_ONE_IN: u64 = 16;
 const LOST_ONE_IN: u64 = 10;
 
 /// The windows of all the jobs that wait take no more than one part in this many.
-const WINDOWS_ONE_IN: u64 = 8;
+const WINDOWS_ONE_IN: u64 = 3;
 
 /// The sum of one job's claims.
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +61,7 @@ pub(super) fn rule(capacity: u64, jobs: &[Applicant]) -> Vec<Standing> {
     court.standings
 }
 
-/// How much more each owner of a job that waits may store, in case it drops its results (`owner/room/window.rs`).
+/// How much more each owner of a job that waits may store, in case its estimate is too high (`owner/room/window.rs`).
 ///
 /// That is room which nobody else could use: no job that goes on has much left to store, the margins are kept, and every
 /// other job that waits will still fit in its turn.
@@ -289,8 +289,8 @@ mod tests {
             let jobs = jobs(sizes);
             window(CAPACITY, &jobs, &rule(CAPACITY, &jobs), 1)
         };
-        assert_eq!(window_of_second(&[(500, 500), (0, 600)]), 125);
-        assert_eq!(window_of_second(&[(500, 500), (0, 600), (0, 600)]), 62);
+        assert_eq!(window_of_second(&[(500, 500), (0, 600)]), 333);
+        assert_eq!(window_of_second(&[(500, 500), (0, 600), (0, 600)]), 166);
         assert_eq!(window_of_second(&[(100, 500), (0, 600)]), 0);
         assert_eq!(window_of_second(&[(500, 500), (300, 900)]), 38);
         assert_eq!(window_of_second(&[(500, 500), (0, 600), (0, 930)]), 4);

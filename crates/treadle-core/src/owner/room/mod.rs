@@ -6,7 +6,7 @@
 //! **Guarantees.** Tasks are sent until the node says otherwise, so nothing waits for an answer while there is room. A held task
 //! stays queued: it raises no error and spends no retry. Held tasks are refused only if an impasse has lasted, or if one task
 //! needs more of their results at once than the cluster can hold. Either way a sample from the whole stage is run first.
-//! A stage that waits still goes on as fast as its results are dropped (`window`).
+//! A stage that waits still runs tasks until the owner really holds its allowance, and more as results are dropped (`window`).
 //!
 //! **Left to others.** `tasks` decides which tasks count (`tasks/room_waits.rs`). Reruns, actors, their calls, generators and
 //! puts are never held, although what they have stored counts.
@@ -23,6 +23,7 @@ use self::advance::Advance;
 use self::holdings::Holdings;
 pub use self::holdings::bytes_with_copies;
 use self::stage::Stage;
+use self::window::Sizes;
 use super::objects::Objects;
 use super::session::Context;
 use crate::Map;
@@ -87,6 +88,8 @@ pub struct RoomGate {
     too_large: Option<(u64, Time)>,
     /// Since when tasks are held, and when the user is next told of that.
     wait: Option<(Time, Time)>,
+    /// Whether the user has been told, during this wait, when the job will fail.
+    has_told_of_refusal: bool,
 }
 
 fn key_of(template: &Template) -> (FunctionId, u32) {
@@ -294,6 +297,8 @@ impl RoomGate {
         let (held, window, is_due) = (self.last_held.0, self.verdict.window, self.is_trial_due(ctx.now()));
         // Many jobs may wait, so the sample of one that is not about to be refused takes little.
         let sample_bytes = if self.is_at_impasse() { u64::MAX } else { self.verdict.capacity / SAMPLE_ONE_IN };
+        let stages = self.stages.values().filter(|stage| stage.held_tasks() > 0).count();
+        let sizes = Sizes { held, window, stages, is_stuck: self.stuck_since.is_some() };
         let mut released = Vec::new();
         for stage in self.stages.values_mut().filter(|stage| stage.held_tasks() > 0) {
             if is_tick {
@@ -304,7 +309,7 @@ impl RoomGate {
             } else if is_tick && (is_due || stage.is_worth_trying(held)) {
                 released.extend(stage.release_sample(held, sample_bytes));
                 if self.too_large.is_none() {
-                    released.extend(stage.release_wanted(ctx, objects, held, window));
+                    released.extend(stage.release_wanted(ctx, objects, sizes));
                 }
             }
         }
@@ -359,7 +364,10 @@ impl RoomGate {
         let now = ctx.now();
         let is_waiting = self.verdict.ruling != Ruling::Go && self.has_held_tasks();
         let (since, mention_at) = self.wait.unwrap_or((now, now + MENTION_WAIT_AFTER));
-        let is_due = is_waiting && now >= mention_at;
+        // A job may be ruled stuck only once it has used its allowance, and be refused before the next mention.
+        let is_news = self.stuck_since.is_some() && !self.has_told_of_refusal && now - since >= MENTION_WAIT_AFTER;
+        let is_due = is_waiting && (now >= mention_at || is_news);
+        self.has_told_of_refusal = is_waiting && (self.has_told_of_refusal || (is_due && self.stuck_since.is_some()));
         self.wait = is_waiting.then_some((since, if is_due { now + MENTION_WAIT_EVERY } else { mention_at }));
         if is_due {
             let end = match self.verdict.ruling {

@@ -207,12 +207,11 @@ impl Stage {
     }
 
     /// Once the sample has been drawn, releases the tasks that the stage's next reader waits for, if there is room for them.
-    pub fn release_wanted(&mut self, ctx: &Context, objects: &Objects, held_bytes: u64, window: u64) -> Vec<u64> {
+    pub fn release_wanted(&mut self, ctx: &Context, objects: &Objects, sizes: Sizes) -> Vec<u64> {
         if self.sample.is_none() {
             return Vec::new();
         }
-        let sizes = Sizes { held: held_bytes, window, result: self.mean_result() };
-        let wanted = self.window.step(ctx, objects, &self.held, sizes);
+        let wanted = self.window.step(ctx, objects, &self.held, sizes, self.mean_result());
         wanted.iter().for_each(|serial| _ = self.held.remove(serial));
         wanted
     }
