@@ -9,11 +9,14 @@
 //! whether the cluster can do without it. Nothing else is excused, so the wait lasts for as long as a replica cannot be
 //! replaced.
 //!
-//! Nothing begins the wait afresh. Answers from before a loss are kept, and are confirmed together once nothing else is
-//! awaited, which takes one exchange and reads no replica. A node that comes back costs only its own answer.
+//! Nothing begins the wait afresh. Answers from before a loss or a wait are kept, and are confirmed together once nothing
+//! else is awaited, which takes one exchange and reads no replica. Otherwise a machine that had vanished since its answer
+//! would count until it was suspected. A node that comes back costs only its own answer.
 //!
 //! A driver whose own node is absent or dead cannot be asked. While only one machine is missing, each of its objects
 //! has a holder that speaks for it. Otherwise the driver is waited for, until it is heard again or its job is stopped.
+
+use std::mem;
 
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
@@ -42,6 +45,9 @@ pub(super) struct Progress {
     id: RequestId,
     /// The first question since the latest loss. Answers to earlier ones must be confirmed.
     counts_from: RequestId,
+    /// Some node has given a reason to wait since the answers were last confirmed, so the others' answers are old.
+    has_waited: bool,
+    has_confirmed: bool,
     absent: Set<NodeId>,
     /// The nodes of the drivers that are waited for because they cannot be asked.
     lost_hosts: Set<NodeId>,
@@ -79,6 +85,8 @@ impl CatchUp {
             && let Some(answer) = progress.answers.get_mut(&node).filter(|answer| answer.0 == id)
         {
             answer.1 = obstacle;
+            // A node says that it is verifying whenever it asks its owners, which it does for every confirmation too.
+            progress.has_waited |= obstacle.is_some_and(|it| it != Obstacle::Verification || !progress.has_confirmed);
         }
     }
 
@@ -117,6 +125,10 @@ impl CatchUp {
         let is_outdated = |id, obstacle| id != progress.id && obstacle == Some(Obstacle::ReplicasOutOfReach);
         to.extend(progress.answers.iter().filter(|(_, it)| is_outdated(it.0, it.1)).map(|(&node, _)| node));
         if to.is_empty() && progress.awaited().next().is_none() {
+            if mem::take(&mut progress.has_waited) {
+                progress.id = ctx.new_request_id();
+                (progress.counts_from, progress.has_confirmed) = (progress.id, true);
+            }
             to.extend(progress.answers.iter().filter(|(_, it)| it.0 < progress.counts_from).map(|(&node, _)| node));
             if to.is_empty() && progress.lost_hosts.is_empty() {
                 *self = Self::Done;
@@ -145,7 +157,7 @@ fn lost_hosts(peers: &Peers, absent: &Set<NodeId>) -> Set<NodeId> {
 impl Progress {
     fn new(ctx: &mut Context) -> Self {
         let (id, (absent, lost_hosts, answers)) = (ctx.new_request_id(), Default::default());
-        Self { id, counts_from: id, absent, lost_hosts, answers }
+        Self { id, counts_from: id, has_waited: false, has_confirmed: false, absent, lost_hosts, answers }
     }
 
     fn note_changes(&mut self, ctx: &mut Context, present: &Set<NodeId>, absent: Set<NodeId>, lost_hosts: Set<NodeId>) {
@@ -257,6 +269,24 @@ mod tests {
         }
         assert!(catch_up.advance(&mut ctx, &nodes(0..1), nodes(1..2), nodes(0..0)).is_some());
         catch_up.on_answer(node(0), second.id, None);
+        let last = catch_up.advance(&mut ctx, &nodes(0..1), nodes(1..2), nodes(0..0)).expect("it has had to wait");
+        catch_up.on_answer(node(0), last.id, None);
         assert!(catch_up.advance(&mut ctx, &nodes(0..1), nodes(1..2), nodes(0..0)).is_none());
+    }
+
+    #[test]
+    fn a_node_that_vanishes_while_another_verifies_does_not_count_by_its_earlier_answer() {
+        let (mut ctx, mut catch_up) = started();
+        let mut advance = |catch_up: &mut CatchUp| catch_up.advance(&mut ctx, &nodes(0..2), nodes(0..0), nodes(0..0));
+        let first = advance(&mut catch_up).expect("no node has answered");
+        catch_up.on_answer(node(1), first.id, None);
+        [Some(Obstacle::Verification), None].into_iter().for_each(|it| catch_up.on_answer(node(0), first.id, it));
+
+        let last = advance(&mut catch_up).expect("the first answer is old");
+        [Some(Obstacle::Verification), None].into_iter().for_each(|it| catch_up.on_answer(node(0), last.id, it));
+        assert!(advance(&mut catch_up).is_some());
+        assert_eq!(catch_up.obstacle(), Some((Obstacle::NoAnswer, node(1))));
+        catch_up.on_answer(node(1), last.id, None);
+        assert!(advance(&mut catch_up).is_none());
     }
 }
