@@ -160,6 +160,23 @@ def test_a_replacement_at_a_new_address_waits_for_the_copies_of_a_machine_that_h
             assert repair.count_lost(holder) == 0
 
 
+def test_a_joiner_waits_for_the_copies_of_a_machine_that_vanished_after_it_had_answered():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        first, second = fleet.start(2)
+        with repair.holding(fleet, count=30) as holder:
+            [late] = fleet.start()
+            eventually(lambda: repair.all_are_alive(fleet))
+            late.freeze()
+            joiner = fleet.start_on(fleet.network.add_host())
+            time.sleep(3)  # The others have answered by now.
+            fleet.power_off(second.host)
+            late.thaw()
+            eventually(lambda: joiner.metrics()["catching_up"] == 0, within_s=45)
+            fleet.power_off(first.host)
+            assert repair.count_lost(holder) == 0
+
+
 def test_a_restarted_node_does_not_wait_for_ever_for_a_silent_one(fleet):
     _, frozen, killed = fleet.start(3)
     frozen.freeze()
