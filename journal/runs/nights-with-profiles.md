@@ -29,3 +29,5 @@ The same code took 148 s on [an earlier set](where-the-time-goes.md), where it h
 The last questions for 400 machines: with all the cures, how long do the heavy and stormy nights take, do the brief's three storms hold, and do 1,200 nodes form?
 
 The questions for 1,000 machines, now that the heavy night ends right on 400: how long do forming, one main job and the heavy night take there, and do the storms hold?
+
+The question for 100 machines: did the cures for 400 cost the quarter nights or a lone job anything?
