@@ -132,6 +132,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [stage-maps](stage-maps.md) | The owner maps each stage's indices to nodes, from its first results. | The quarter night sends 1.02 times its data, against 1.9. |
 | [outboxes](outboxes.md) | A node sends its stripes in batches, from one outbox for each sink, and does not wait for its slowest. | A quarter fewer packets, and a third of the small ones. |
 | [stragglers](stragglers.md) | A late node's readers are shared out, and read from the makers. | In a model, a machine that slows to a tenth adds 5 s to a job, against 56 s. |
+| [dear-readers](dear-readers.md) | A reader that is dear to move waits for a suspect node. | False suspicions spread one job's readers over 329 nodes. |
 | [sharing-by-size](sharing-by-size.md) | Jobs keep their nodes while others come and go, and far larger jobs yield. | In a model, mixed jobs take 7.6 s, against 9.0 with least remaining work first. |
 
 ## Memory and disk
@@ -172,6 +173,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [node-task-table](node-task-table.md) | A node's table of tasks is laid out for the CPU cache. | The node's CPU time fell from at least 1.78 s to at most 1.14 s. |
 | [pinning-long-lists](pinning-long-lists.md) | A long list of refs pins whole records. | The driver's CPU time fell from 3.7 to 2.2 s. |
 | [shuffle-of-puts](shuffle-of-puts.md) | Small puts share blocks and long runs, and equal lists of refs share pins. | The form still takes 1.75 times as long as the plain one, against a limit of 1.5. |
+| [waiting-one-at-a-time](waiting-one-at-a-time.md) | `wait` checks only what is new in its list. | A loop over 100,000 refs takes 2.7 times as long as copying its lists, against 28. |
 | [inbound-priority](inbound-priority.md) | Reads overtake an owner's backlog of messages. | Small gets take about 180 ms in a flood, and used to take seconds. |
 | [spin-before-sleep](spin-before-sleep.md) | A waiter spins for 250 µs when cores are idle. | 8,740 round trips a second, against 4,370. |
 | [parallel-gather](parallel-gather.md) | Inputs are gathered on I/O threads, outside the event loop. | The job takes 2.7 s on one node, against 3.6 s. |
@@ -235,12 +237,14 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [node-components](node-components.md) | The node is a stack of components with private state, joined by typed events. | No rival was built. The main job took 3.49 times its floor, against 3.60 before. |
 | [owner-components](owner-components.md) | The owner is a stack of components too, and calls down to one table of records directly. | No rival was built. The main job took 3.21 s, against 3.20 s before. |
 | [libraries](libraries.md) | Three libraries replace code of ours, and the other candidates were refused. | `file-rotate` panics when an old log is deleted, and `parking_lot` hung 3 of 232 forked children. |
+| [portable-wheel](portable-wheel.md) | One wheel is linked against conda-forge's old glibc. | A library that Zig had linked crashed when a thread exited through it. |
 
 ## Logs of runs
 
 | Log | What it holds |
 |---|---|
 | [where-the-time-goes](runs/where-the-time-goes.md) | The heavy night on 400 machines: its limit, its phases, what the machines did, and why the last were last. |
+| [nights-with-profiles](runs/nights-with-profiles.md) | The heavy and stormy nights on 400 machines, with a profile of each machine. |
 | [rules-for-guesses](runs/rules-for-guesses.md) | What the rules for values, endings, writers and ids cost, and what records under faults showed. |
 | [refuges-and-further-copies](runs/refuges-and-further-copies.md) | Records under faults, the main job on 1 to 70 nodes, and what refuges and further copies missed. |
 | [main-job-speed](runs/main-job-speed.md) | The main job's times at each stage. A hundred times Ray's speed was missed, at 63 to 73 times. |
@@ -264,6 +268,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [check-of-waves-and-resuming](runs/check-of-waves-and-resuming.md) | The same after zones, patience, resuming and placement groups, with a review of the checkers' new rules. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job is no slower after the fixes in `bugs`, but a shuffle of pandas frames is. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
+| [review-since-b26e5de2](runs/review-since-b26e5de2.md) | What the promises, checkers and fault tests came to accept after b26e5de2, what was undone, and why the rest stands. |
 | [tests-that-fail-by-chance](runs/tests-that-fail-by-chance.md) | Repeated runs of tests that had failed once, and two runs of the check. |
 | [simulator-searches](runs/simulator-searches.md) | The searches of the simulator, and the bugs that they found. |
 | [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |
