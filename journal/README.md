@@ -241,6 +241,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [owner-components](owner-components.md) | The owner is a stack of components too, and calls down to one table of records directly. | No rival was built. The main job took 3.21 s, against 3.20 s before. |
 | [libraries](libraries.md) | Three libraries replace code of ours, and the other candidates were refused. | `file-rotate` panics when an old log is deleted, and `parking_lot` hung 3 of 232 forked children. |
 | [portable-wheel](portable-wheel.md) | One wheel is linked against conda-forge's old glibc. | A library that Zig had linked crashed when a thread exited through it. |
+| [profile-guided-wheel](profile-guided-wheel.md) | The wheel is not yet optimised by a profile. | That runs a sixth more tasks, but either outgrows the limit on size or slows untrained code. |
 
 ## Logs of runs
 
