@@ -151,6 +151,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [trimmed-runs](trimmed-runs.md) | Freed pieces become holes in their runs, as a stage's readers finish. | A chain of shuffles takes 2.1 times one stage on the disks, against 3.9. |
 | [disk-shares](disk-shares.md) | A job may hold fifteen times the room that it leaves on a node. | No rival was built. A second job finds room beside one that has been refused. |
 | [admission-by-room](admission-by-room.md) | A stage starts only when its bytes will fit, and all jobs but the largest keep to half of the room. | Eight jobs on a cluster that holds three all finish, in 0.75 to 1.3 times what they take with room for all. |
+| [allowance-of-room](allowance-of-room.md) | A job that waits for room may really hold an eighth to a third of it before it is refused. | Five jobs that an estimate refused or starved all finish. |
 | [metadata](metadata.md) | Metadata is kept in compact trees, and shares a budget with the replicas in memory. | A small result costs a node 150 bytes and not 700. |
 | [streamed-inputs](streamed-inputs.md) | The node hands a task its streamed inputs in batches. | A worker of 101 MiB reads 6 GiB, at no more for each byte than plain arguments. |
 | [list-readers](list-readers.md) | Tasks with long lists of pending refs wait at their owner, and a list is read ahead. | 14 s with 2 workers a CPU, against over 100 s with 70. |

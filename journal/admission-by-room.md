@@ -85,8 +85,8 @@ An estimate assumes that every result is kept, and a pipeline keeps none. We fir
 one. An independent trial showed two faults with that one cause: the rule guessed whether a job drops its results. A job that did not, filled the room and failed a neighbour.
 A smaller one that did was never let go, since its sample came from the end of the stage, which a reader in order had not reached.
 
-**Beside other jobs, a job goes on freely only if all of its need fits. Otherwise it goes on as fast as it drops its results** (`owner/room/window.rs`).
-Once it has dropped most of what it has made, its estimate falls, and it is admitted like any other.
+**Beside other jobs, a job goes on freely only if all of its need fits. Otherwise it has an allowance in real bytes** (`owner/room/window.rs`, and [why](allowance-of-room.md)).
+Once it has dropped most of what it has made, its estimate falls, and it is admitted like any other. The tables here are of the first version, at 4c915fa6.
 
 | How a waiting job could show that it drops its results | Why it lost (on paper) |
 |---|---|

@@ -143,7 +143,9 @@ def test_a_job_whose_real_bytes_fit_is_neither_refused_nor_held_for_its_estimate
         if job == "zipped":
             other = treadle.remote(lambda: time.sleep(0.01) or bytes(MIB))
             combine = treadle.remote(lambda left, right: min(len(left), len(right)))
-            assert treadle.get([combine.remote(slow.remote(size), other.remote()) for size in sizes], timeout=40) == sizes
+            assert (
+                treadle.get([combine.remote(slow.remote(size), other.remote()) for size in sizes], timeout=40) == sizes
+            )
             return
         refs, read = [slow.remote(size) for size in sizes], 0
         while refs:

@@ -17,7 +17,9 @@ const RESERVED_ONE_IN: u64 = 16;
 const LOST_ONE_IN: u64 = 10;
 
 /// The windows of all the jobs that wait take no more than one part in this many.
-const WINDOWS_ONE_IN: u64 = 3;
+const WINDOWS_ONE_IN: u64 = 8;
+/// A job that would not fit the margins even in its turn is given more, since a wrong estimate could fail it.
+const WIDE_WINDOWS_ONE_IN: u64 = 3;
 
 /// The sum of one job's claims.
 #[derive(Clone, Copy, Debug)]
@@ -78,7 +80,8 @@ pub(super) fn window(capacity: u64, jobs: &[Applicant], standings: &[Standing], 
     let left = court.room().saturating_sub(waiting().map(|nth| jobs[nth].held).sum());
     let others = waiting().filter(|&nth| nth != of && standings[nth] == WAIT && jobs[nth].need <= capacity);
     let left_by_others = others.map(|nth| left.saturating_sub(jobs[nth].need - jobs[nth].held));
-    let spare = left_by_others.chain(margins).fold(capacity / WINDOWS_ONE_IN, u64::min);
+    let one_in = if jobs[of].need > court.most() { WIDE_WINDOWS_ONE_IN } else { WINDOWS_ONE_IN };
+    let spare = left_by_others.chain(margins).fold(capacity / one_in, u64::min);
     spare / waiting().map(|nth| jobs[nth].growing_owners).sum::<u64>().max(1)
 }
 
@@ -289,8 +292,9 @@ mod tests {
             let jobs = jobs(sizes);
             window(CAPACITY, &jobs, &rule(CAPACITY, &jobs), 1)
         };
-        assert_eq!(window_of_second(&[(500, 500), (0, 600)]), 333);
-        assert_eq!(window_of_second(&[(500, 500), (0, 600), (0, 600)]), 166);
+        assert_eq!(window_of_second(&[(500, 500), (0, 600)]), 125);
+        assert_eq!(window_of_second(&[(50, 50), (0, 3000)]), 333);
+        assert_eq!(window_of_second(&[(500, 500), (0, 600), (0, 600)]), 62);
         assert_eq!(window_of_second(&[(100, 500), (0, 600)]), 0);
         assert_eq!(window_of_second(&[(500, 500), (300, 900)]), 38);
         assert_eq!(window_of_second(&[(500, 500), (0, 600), (0, 930)]), 4);
