@@ -24,11 +24,11 @@ Two nodes held 200 MiB. "After" is one run each, on a busy machine.
 
 | Job | Neighbour | Before | After |
 |---|---|---|---|
-| A loop of `wait(num_returns=20)` over 150% | idle, 5% | refused | T1 s |
-| The same results, got one by one and dropped in batches of 32 | idle, 5% | refused | T2 s |
-| A need of 30%, whose first and last results are large | idle, 5% | refused, 4 of 4 | T3 s |
-| `combine(a(i), b(i))`, which keeps nothing | idle, 5% | refused, 4 of 6 | T4 s |
-| The loop of `wait` over 60% | a service, 50% | still waiting after 100 s | T5 s |
+| A loop of `wait(num_returns=20)` over 150% | idle, 5% | refused | 11 s |
+| The same results, got one by one and dropped in batches of 32 | idle, 5% | refused | 18 s |
+| A need of 30%, whose first and last results are large | idle, 5% | refused, 4 of 4 | 4 s |
+| `combine(a(i), b(i))`, which keeps nothing | idle, 5% | refused, 4 of 6 | 13 s |
+| The loop of `wait` over 60% | a service, 50% | still waiting after 100 s | 7 s |
 
 ## The price
 
