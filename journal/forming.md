@@ -50,12 +50,14 @@ already looks for any node that answers. That makes it 39. A node that joined la
 
 ## On real machines
 
-Only they could say whether 20 s is enough when each packet costs so much. **The one run was of an earlier build of the same ideas, whose code is lost.**
-On one machine that build cost the median machine 3,200 packets and the first 12,400, so today's may be slower.
+Only they could say whether 20 s is enough when each packet costs so much. **The first run was of an earlier build of the same ideas, whose code is lost.**
+On one machine that build cost the median machine 3,200 packets and the first 12,400.
 
 400 one-core machines started three nodes each in the same second. `up` returned after 5 s on the median machine and 6 s at the 90th percentile, with no error.
 A driver on the first machine listed all 1,200 as alive **20 s after the start,** or 17 s by its own clock. That machine had sent 30,600 packets, and the
 median one 369, so the first machine is still what takes the time. We did not watch the cluster settle.
+
+**Today's code took [52 s](runs/nights-with-profiles.md#with-all-the-cures), in one run on another set, which had faulty machines.** The difference is not traced.
 
 ## A thousand nodes on one machine
 
