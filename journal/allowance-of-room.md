@@ -35,3 +35,10 @@ Two nodes held 200 MiB. "After" is one run each, on a busy machine.
 - A job that really is too large takes up to a third of the room before it is refused, and one that waits in `get` for all its results takes up to an eighth.
 - A step is taken once a tick, so a reader of single results is slow until its estimate has fallen.
 - The simulator's oracle does not check that a refused job had used its allowance. Only `tests/scheduling/test_waiting_for_room.py` does.
+
+## What random seeds found
+
+Of the 500 seeds from 17,000,000,000, two fail with this change, and neither has been traced to its cause. The first 300 passed before it, but any change to admission gives a seed another course.
+
+- In 17000000222, a job of four times the cluster's room is refused sooner than the oracle allows. Its allowance was zero in its last verdicts.
+- In 17000000292, a driver waits for over 30 s for a task that a worker submitted. That worker holds no task back for room, so the wait may be for an input.
