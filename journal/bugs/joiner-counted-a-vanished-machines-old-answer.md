@@ -14,6 +14,9 @@ Found by an independent tester, on real nodes at 70e3346f.
 ## The fix
 
 A joiner that has had to wait for anybody asks everybody again at the end, and again whenever one of them then reports a shortage.
+That was not enough: a second tester paused a node during those last questions, and lost the same puts in three runs of three. So questions that take over a second
+are repeated too. The limit doubles each time, or a large and busy cluster might never end.
+
 No rule can cover a machine that fails after its last answer: the restart that follows is then the second of two losses within one repair.
 
 ## The cost

@@ -17,6 +17,7 @@
 //! has a holder that speaks for it. Otherwise the driver is waited for, until it is heard again or its job is stopped.
 
 use std::mem;
+use std::time::Duration;
 
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
@@ -24,6 +25,8 @@ use crate::protocol::ids::NodeId;
 use crate::protocol::member::{MemberState, MemberStatus};
 use crate::protocol::message::RequestId;
 use crate::protocol::report::Obstacle;
+use crate::protocol::time::Time;
+use crate::protocol::timing::ANSWERS_ARE_OLD_AFTER;
 use crate::{Map, Set};
 
 /// A joining node has at most this many questions open to nodes that have never answered it, and watches those nodes.
@@ -48,6 +51,8 @@ pub(super) struct Progress {
     /// Some node has given a reason to wait since the answers were last confirmed, so the others' answers are old.
     has_waited: bool,
     has_confirmed: bool,
+    /// When the questions began that may be the last, and how long they may take. That doubles, so that a slow cluster ends too.
+    round: (Time, Duration),
     absent: Set<NodeId>,
     /// The nodes of the drivers that are waited for because they cannot be asked.
     lost_hosts: Set<NodeId>,
@@ -125,7 +130,9 @@ impl CatchUp {
         let is_outdated = |id, obstacle| id != progress.id && obstacle == Some(Obstacle::ReplicasOutOfReach);
         to.extend(progress.answers.iter().filter(|(_, it)| is_outdated(it.0, it.1)).map(|(&node, _)| node));
         if to.is_empty() && progress.awaited().next().is_none() {
-            if mem::take(&mut progress.has_waited) {
+            let (has_waited, (began_at, limit)) = (mem::take(&mut progress.has_waited), progress.round);
+            if has_waited || ctx.now() - began_at > limit {
+                progress.round = (ctx.now(), if progress.has_confirmed && !has_waited { 2 * limit } else { limit });
                 progress.id = ctx.new_request_id();
                 (progress.counts_from, progress.has_confirmed) = (progress.id, true);
             }
@@ -157,7 +164,16 @@ fn lost_hosts(peers: &Peers, absent: &Set<NodeId>) -> Set<NodeId> {
 impl Progress {
     fn new(ctx: &mut Context) -> Self {
         let (id, (absent, lost_hosts, answers)) = (ctx.new_request_id(), Default::default());
-        Self { id, counts_from: id, has_waited: false, has_confirmed: false, absent, lost_hosts, answers }
+        Self {
+            id,
+            counts_from: id,
+            has_waited: false,
+            has_confirmed: false,
+            round: (ctx.now(), ANSWERS_ARE_OLD_AFTER),
+            absent,
+            lost_hosts,
+            answers,
+        }
     }
 
     fn note_changes(&mut self, ctx: &mut Context, present: &Set<NodeId>, absent: Set<NodeId>, lost_hosts: Set<NodeId>) {
@@ -193,6 +209,7 @@ mod tests {
 
     use super::*;
     use crate::node::testing::{context, node};
+    use crate::protocol::timing::TICK;
 
     fn nodes(machines: Range<u32>) -> Set<NodeId> {
         machines.map(node).collect()
@@ -288,5 +305,18 @@ mod tests {
         assert_eq!(catch_up.obstacle(), Some((Obstacle::NoAnswer, node(1))));
         catch_up.on_answer(node(1), last.id, None);
         assert!(advance(&mut catch_up).is_none());
+    }
+
+    #[test]
+    fn slow_questions_are_repeated_until_they_are_quick_or_have_been_given_as_long() {
+        for (ticks_a_round, rounds) in [([2, 2, 2, 2, 2], 1), ([14, 14, 2, 2, 2], 3), ([14, 14, 14, 14, 14], 4)] {
+            let ((mut ctx, mut catch_up), mut ticks) = (started(), ticks_a_round.into_iter());
+            while let Some(Question { id, to, .. }) = catch_up.advance(&mut ctx, &nodes(0..2), nodes(0..0), nodes(0..0))
+            {
+                (0..ticks.next().expect("the wait ends")).for_each(|_| ctx.advance_clock(ctx.real_now() + TICK));
+                to.iter().for_each(|&node| catch_up.on_answer(node, id, None));
+            }
+            assert_eq!(ticks_a_round.len() - ticks.len(), rounds);
+        }
     }
 }

@@ -10,6 +10,8 @@ use super::{
 
 /// How long a holder waits to try again after a replica could not be read, or no node had room for it.
 pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
+/// A joiner asks everybody again if its last questions took longer than this, since a machine may have vanished meanwhile.
+pub const ANSWERS_ARE_OLD_AFTER: Duration = Duration::from_secs(1);
 /// A worker's result waits no longer than this for the driver's own copy of a large argument behind it. Nor does
 /// the argument's further copy.
 pub const ARGUMENT_COPY_LIMIT: Duration = Duration::from_secs(2);
