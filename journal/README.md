@@ -248,6 +248,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 
 | Log | What it holds |
 |---|---|
+| [final-speed](runs/final-speed.md) | The main job, everyday operations and tables against b26e5de2 and Ray, with each limit of speed. Most are missed. |
 | [where-the-time-goes](runs/where-the-time-goes.md) | The heavy night on 400 machines: its limit, its phases, what the machines did, and why the last were last. |
 | [nights-with-profiles](runs/nights-with-profiles.md) | The heavy and stormy nights on 400 machines, with a profile of each machine. |
 | [rules-for-guesses](runs/rules-for-guesses.md) | What the rules for values, endings, writers and ids cost, and what records under faults showed. |
