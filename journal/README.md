@@ -251,6 +251,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [final-speed](runs/final-speed.md) | The main job, everyday operations and tables against b26e5de2 and Ray, with each limit of speed. Most are missed. |
 | [where-the-time-goes](runs/where-the-time-goes.md) | The heavy night on 400 machines: its limit, its phases, what the machines did, and why the last were last. |
 | [nights-with-profiles](runs/nights-with-profiles.md) | The heavy and stormy nights on 400 machines, with a profile of each machine. |
+| [check-of-0.3.0](runs/check-of-0.3.0.md) | The last checks of 0.3.0, which were not clean. |
 | [rules-for-guesses](runs/rules-for-guesses.md) | What the rules for values, endings, writers and ids cost, and what records under faults showed. |
 | [refuges-and-further-copies](runs/refuges-and-further-copies.md) | Records under faults, the main job on 1 to 70 nodes, and what refuges and further copies missed. |
 | [main-job-speed](runs/main-job-speed.md) | The main job's times at each stage. A hundred times Ray's speed was missed, at 63 to 73 times. |
