@@ -284,6 +284,7 @@ mod tests {
         for (id, obstacle) in [(second.id, None), (second.id, Some(Obstacle::ShortOfReplicas)), (first.id, None)] {
             catch_up.on_answer(node(0), id, obstacle);
         }
+        assert_eq!(catch_up.obstacle(), Some((Obstacle::ShortOfReplicas, node(0))));
         assert!(catch_up.advance(&mut ctx, &nodes(0..1), nodes(1..2), nodes(0..0)).is_some());
         catch_up.on_answer(node(0), second.id, None);
         let last = catch_up.advance(&mut ctx, &nodes(0..1), nodes(1..2), nodes(0..0)).expect("it has had to wait");
